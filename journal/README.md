@@ -84,6 +84,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [confirmed-restores](confirmed-restores.md): Classifying a store in a pure function, and why a restored one waits for an admin
 - [undated-requests](undated-requests.md): A request with no date undoes only what it names
 - [bounded-reads](bounded-reads.md): Bounding every read, and pacing a burst over TLS
+- [admission](admission.md): Bursts of approvals near the rate of git, and costly ones that hold up no other
 
 ## Git
 

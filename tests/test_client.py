@@ -1,9 +1,11 @@
 import asyncio
 import contextlib
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 
+from tollgate.api import client as client_module
 from tollgate.api.client import MOST_REQUESTS, ApiError, Client
 from tollgate.base.config import Security
 from tollgate.base.errors import TollgateError, Unavailable
@@ -154,3 +156,44 @@ async def test_a_burst_is_sent_so_many_at_a_time_and_all_of_it_is_answered(coord
     async with Client([await coordinator(answer_once_full)], "secret", patience=0) as client:
         await asyncio.gather(*(client.call("POST", "/v1/changes") for _ in range(MOST_REQUESTS + 200)))
     assert (len(counts), max(counts)) == (MOST_REQUESTS + 200, MOST_REQUESTS)
+
+
+def busy(status=503, body=None):
+    async def answer(_):
+        return web.json_response(body or {"error": "busy"}, status=status, headers={"Retry-After": "7"})
+
+    return answer
+
+
+@pytest.fixture
+def rests(monkeypatch):
+    """The client's sleeps, which pass at once on its own clock."""
+    rests, sleep = [], asyncio.sleep
+
+    async def note(seconds):
+        rests.append(seconds)
+        await sleep(0)
+
+    monkeypatch.setattr(client_module, "asyncio", SimpleNamespace(**vars(asyncio) | {"sleep": note}))
+    monkeypatch.setattr(client_module, "time", SimpleNamespace(monotonic=lambda: sum(rests)))
+    monkeypatch.setattr(client_module, "SUSPECT_SECONDS", 1000)
+    return rests
+
+
+async def test_a_busy_gate_is_left_alone_for_as_long_as_it_asks_at_no_cost_in_patience(coordinator, rests):
+    async with Client(
+        [await coordinator(busy(), busy(), busy(), (201, {"id": 1}))], "t", patience=1
+    ) as client:
+        assert await client.call("POST", "/v1/changes", {}) == {"id": 1}
+    assert len(set(rests)) == 3 and all(7 <= each <= 14 for each in rests)
+
+
+@pytest.mark.parametrize(
+    ("answer", "patience", "least", "most"),
+    [(busy(), 1, 600, 614), (busy(), 0, 0, 0), (busy(429, ["a proxy's"]), 20, 20, 35)],
+)
+async def test_the_wait_for_a_turn_has_an_end(coordinator, rests, answer, patience, least, most):
+    async with Client([await coordinator(answer)], "t", patience=patience) as client:
+        with pytest.raises(Unavailable):
+            await client.call("POST", "/v1/changes", {})
+    assert least <= sum(rests) <= most

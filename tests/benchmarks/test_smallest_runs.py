@@ -51,6 +51,22 @@ def test_accounts():
     assert "| Its turn has come |" in run("accounts", "smoke", "--seeds=1", "--jobs=1")
 
 
+def test_admission():
+    def lines(*arguments):
+        sizes = {"COMPONENTS": 9, "FILES": 2, "BATCH": 20, "LEAST_BESIDE": 1, "PROCESSES": 1}
+        return list(map(json.loads, run("benchmarks.admission", *arguments, **sizes).splitlines()))
+
+    assert [each["replies"] for each in lines("burst", 6)] == [{"201": 6}]
+    assert [each["case"] for each in lines("beside", "stack:2", "unpushed:2")] == [
+        "alone",
+        "stack:2",
+        "unpushed:2",
+    ]
+    assert [each["replies"] for each in lines("refs", "--landed=3", "--count=1")] == [{"201": 2}] * 2
+    sizes = "--workload=smoke", "--workers=8", "--first=2", "--count=3", "--seconds=0.1"
+    assert lines("busy", *sizes)[0]["a_second"] > 0
+
+
 def test_backlog():
     assert int(run("backlog", "20", "--seeds=1", "--jobs=1").split()[1]) > 0
 

@@ -42,7 +42,7 @@ async def goes_on_without(site, leader, poisoned: int, other: int) -> None:
 
 async def test_an_error_in_one_approval_spares_the_rest_of_its_batch(site, monkeypatch):
     commits = [site.host.change(name) for name in "ABCDE"]
-    monkeypatch.setattr(Mirror, "inspect", raising_if(lambda batch, _: commits[2] in batch, Mirror.inspect))
+    monkeypatch.setattr(Mirror, "inspect", raising_if(lambda batch, *_: commits[2] in batch, Mirror.inspect))
     leader = await site.elect()
     await site.ask(lambda service: service.changes())
     approvals = (leader.service.approve(ApprovalRequest(commit=each, key=each)) for each in commits)

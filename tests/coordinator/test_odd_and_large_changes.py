@@ -8,9 +8,7 @@ import pytest
 from tests.coordinator.rig import until
 from tests.coordinator.test_admission import at_once, request
 from tollgate.base.errors import TollgateError
-from tollgate.coordinator.approvals import admission
-from tollgate.git.mirror import inspection
-from tollgate.git.mirror import path_check as survey
+from tollgate.git.mirror import path_check, surveyor
 from tollgate.git.mirror.remote import Remote
 
 
@@ -78,7 +76,7 @@ async def test_a_bad_name_that_a_later_commit_removes_is_no_obstacle(site):
 
 
 async def test_a_few_trees_that_stand_for_a_billion_files_are_refused(site, monkeypatch):
-    monkeypatch.setattr(survey, "MOST_CHANGED", 50_000)
+    monkeypatch.setattr(path_check, "MOST_CHANGED", 50_000)
     await site.elect()
     host, entry = site.host, f"100644 blob {site.host.git('rev-parse', 'main:README')}"
     for _ in range(9):
@@ -90,14 +88,14 @@ async def test_a_few_trees_that_stand_for_a_billion_files_are_refused(site, monk
 
 
 async def test_a_change_to_many_files_is_checked_aside_and_to_its_end(site, monkeypatch):
-    monkeypatch.setattr(inspection, "QUICKLY_SURVEYED", 10)
-    go_on = asyncio.Event()
+    monkeypatch.setattr(surveyor, "QUICKLY_SURVEYED", 10)
+    go_on, whole = asyncio.Event(), surveyor.Surveyor.whole
 
     async def held(*arguments):
         await go_on.wait()
-        return await survey.survey_whole(*arguments)
+        return await whole(*arguments)
 
-    monkeypatch.setattr(admission, "survey_whole", held)
+    monkeypatch.setattr(surveyor.Surveyor, "whole", held)
     leader = await site.elect()
     site.farm.held, files = True, {f"many/{number}": "x" for number in range(30)}
     good, bad = (site.host.commit(site.host.first, files | {name: "x"}) for name in ("z/z", "z/" + "z" * 256))
@@ -110,7 +108,7 @@ async def test_a_change_to_many_files_is_checked_aside_and_to_its_end(site, monk
 
 
 async def test_a_small_child_does_not_overtake_its_large_parent(site, monkeypatch):
-    monkeypatch.setattr(inspection, "QUICKLY_SURVEYED", 10)
+    monkeypatch.setattr(surveyor, "QUICKLY_SURVEYED", 10)
     await site.elect()
     await site.paused()
     site.farm.held, files = True, {f"many/{number}": "x" for number in range(30)}

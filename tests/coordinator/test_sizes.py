@@ -12,7 +12,7 @@ from tests.coordinator.backups import go_back_to_backup, take_backup
 from tests.coordinator.rig import until
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import TollgateError
-from tollgate.coordinator.approvals import admission
+from tollgate.coordinator.approvals import admission, applicants
 from tollgate.coordinator.landing import lander
 from tollgate.coordinator.service import queries
 from tollgate.core import records as r
@@ -154,7 +154,7 @@ def test_a_deep_stack_is_approved_in_a_short_turn():
         apply(state, r.Approved(0, Approval(id=id, commit=str(id), key=str(id), covers=commits[-id:])))
     top = Approval(id=1001, commit="top", key="top", covers=("top", *commits[:-1]))
     began = time.thread_time()
-    for _ in range(admission.BATCH):
+    for _ in range(applicants.BATCH):
         assert needs_of(state, top) == tuple(range(2, 1001))
     assert time.thread_time() - began < LONGEST_TURN_SECONDS
 

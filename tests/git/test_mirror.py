@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import functools
 import os
+import random
 import re
 import secrets
 import shutil
@@ -16,10 +17,11 @@ from tollgate.base.config import Repo
 from tollgate.base.errors import Conflict, TollgateError
 from tollgate.git.command import GitFailed, summarize, write_loose
 from tollgate.git.mirror import fetcher as fetcher
-from tollgate.git.mirror import maintenance
+from tollgate.git.mirror import maintenance, surveyor
 from tollgate.git.mirror.inspection import Inspected
 from tollgate.git.mirror.mirror import FAILURES_TO_CHECK
 from tollgate.git.mirror.remote import OriginDown
+from tollgate.git.mirror.surveyor import Survey
 from tollgate.local.ports import reserve_ports
 
 
@@ -34,9 +36,14 @@ async def test_a_commit_covers_what_lies_between_main_and_it(host, leader):
     host.set_main(host.change("elsewhere"))
     fork = host.first, frozenset([host.first])
     assert await inspect(leader, child, parent, empty) == [
-        Inspected(child, (child, parent), ("README", "docs/é b.txt", "src/a.txt"), "Bo", "Title", *fork),
-        Inspected(parent, (parent,), ("src/a.txt",), "Ada", "Add a", *fork),
-        Inspected(empty, (empty,), (), "Ada", "", *fork),
+        Inspected(
+            child,
+            (child, parent),
+            Survey("Bo", "bo@example.com", "Title", ("README", "docs/é b.txt", "src/a.txt")),
+            *fork,
+        ),
+        Inspected(parent, (parent,), Survey("Ada", "ada@example.com", "Add a", ("src/a.txt",)), *fork),
+        Inspected(empty, (empty,), Survey("Ada", "ada@example.com", "", ()), *fork),
     ]
 
 
@@ -45,7 +52,7 @@ async def test_what_a_change_merged_from_main_is_not_its_own(host, leader):
     host.set_main(theirs)
     merge = host.commit(own, {"src/theirs.txt": "theirs\n"}, extra=f"merge {theirs}\n")
     [found] = await inspect(leader, merge)
-    assert (found.covers, found.paths) == ((merge, own), ("src/own.txt",))
+    assert (found.covers, found.survey.paths) == ((merge, own), ("src/own.txt",))
 
 
 async def test_each_bad_commit_gets_its_own_reason_and_spoils_no_other(host, leader):
@@ -90,7 +97,7 @@ async def test_at_most_a_thousand_commits_are_covered(host, leader):
 async def test_paths_are_sampled_across_directories(host, leader):
     files = {f"a/{number}": "x" for number in range(500)} | {"m/one": "x", "z/two": "x"}
     [found] = await inspect(leader, host.commit(host.first, files))
-    assert len(found.paths) == 100 and {"m/one", "z/two"} <= set(found.paths)
+    assert len(found.survey.paths) == 100 and {"m/one", "z/two"} <= set(found.survey.paths)
 
 
 async def test_landed_commits_are_in_main(host, leader):
@@ -448,3 +455,58 @@ async def test_an_old_file_is_checked_once_it_becomes_an_attribute_file(host, le
     await leader.origin.read_main()
     [refusal] = await inspect(leader, host.commit(host.main, {".gitattributes": text}))
     assert "gitattributesLineLength" in str(refusal)
+
+
+async def test_a_crowd_of_unpushed_commits_holds_up_no_pushed_one(host, leader):
+    pushed, inner = host.change("a"), host.change("b")
+    host.git(
+        "update-ref",
+        host.git("for-each-ref", "--format=%(refname)", f"--points-at={inner}"),
+        host.change("c", inner),
+    )
+    unpushed = [secrets.token_hex(20) for _ in range(fetcher.FEW_COMMITS)]
+    async with contextlib.AsyncExitStack() as slots:
+        for _ in range(fetcher.MOST_DOUBTFUL_FETCHES):
+            await slots.enter_async_context(leader.mirror._fetcher._doubtful_slots)
+        await leader.mirror.start_fetching([inner, *unpushed, pushed])
+        assert await leader.mirror.fetch([pushed, host.change("later")]) == {}
+    problems = await leader.mirror.fetch([inner, *unpushed])
+    assert list(problems) == unpushed and all("push it first" in str(each) for each in problems.values())
+
+
+async def test_another_process_surveys_as_this_one_does(host, leader, monkeypatch):
+    commits = [
+        host.change("a"),
+        host.commit(host.first, {"n" * 256: "x"}),
+        host.commit(host.first, {}, "fixup! É"),
+    ]
+    here = await inspect(leader, *commits)
+    monkeypatch.setattr(surveyor, "FEW_CHANGES", 0)
+    monkeypatch.setattr(leader.mirror.objects, "read_tree", None)
+    assert list(map(repr, await inspect(leader, *commits))) == list(map(repr, here))
+
+
+async def test_damage_that_another_process_meets_has_the_mirror_checked(host, leader):
+    await leader.mirror.refresh()
+    with pytest.raises(GitFailed):
+        await leader.mirror.surveyor.whole(host.first, host.change("never fetched"))
+    assert leader.mirror.objects.suspect
+
+
+async def test_each_of_many_related_commits_covers_what_git_lists(host, leader):
+    chance, commits = random.Random(1), [host.first]
+    for number in range(25):
+        first, second = chance.choice(commits[-3:]), chance.choice(commits)
+        merge = f"merge {second}\n" * (first != second and number % 4 == 0)
+        commits.append(host.commit(first, {f"f{number}": "x"}, extra=merge))
+    host.set_main(commits[2])
+    asked = chance.sample(commits, 15)
+    for commit, span in (await leader.mirror.spans(asked, await leader.origin.read_main())).items():
+        listed = host.git("rev-list", "--parents", commit, "^main").splitlines()
+        parents = {each: rest for each, *rest in map(str.split, listed)}
+        if not parents:
+            assert isinstance(span, Conflict)
+            continue
+        assert sorted(span.covers) == sorted(parents)
+        assert span.forks == {each for rest in parents.values() for each in rest} - parents.keys()
+        assert all(set(parents[each]).isdisjoint(span.covers[:n]) for n, each in enumerate(span.covers))

@@ -1,9 +1,11 @@
 """However pins are spread over refs, each keeps its commit and its facts until a fenced push drops it."""
 
 import asyncio
+import json
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from tests.git.rig import PINS, approval, run_git
 from tollgate.git.origin import pins as pins_module
@@ -179,3 +181,32 @@ async def test_a_group_is_edited_after_the_mirror_has_swept_its_merges(host, lea
     assert pushed and all(map(leader.mirror.objects.kind, pushed))
     await leader.origin.unpin(leader.mark, names[:1])
     await assert_pinned(host, leaders, changes[1:])
+
+
+def stack_of(host, count):
+    commits = [host.change("s0")]
+    for number in range(1, count):
+        commits.insert(0, host.change(f"s{number}", commits[0]))
+    return [replace(approval(commits[n]), covers=tuple(commits[n:])) for n in reversed(range(count))]
+
+
+async def test_a_stack_is_held_by_its_top_and_names_each_commit_once(host, leaders, leader, monkeypatch):
+    monkeypatch.setattr(pins_module, "LEAST_SHARED", 1)
+    changes = [*stack_of(host, 6), *approvals(host, 1)]
+    names = await leader.origin.pin(1, 5, changes)
+    tips = host.git("for-each-ref", "--format=%(object)", PINS).split()
+    assert sorted(tips) == sorted(each.commit for each in changes[-2:])
+    assert host.git("for-each-ref", "--format=%(contents)", PINS).count(changes[2].commit) <= 3
+    await assert_pinned(host, leaders, changes)
+    await leader.origin.unpin(leader.mark, [names[2], names[5]])
+    await assert_pinned(host, leaders, [*changes[:2], *changes[3:5], changes[6]])
+
+
+@pytest.mark.parametrize("beneath", [{0: 0}, {0: 1}, {1: -1}, {2: 0}])
+async def test_a_tag_whose_pins_rest_on_no_earlier_one_is_no_pin(host, leader, beneath):
+    pin = {"epoch": 1, "index": 1, "approval": {"id": 1, "commit": host.first, "key": "key"}}
+    for count, rest in enumerate(({1: 0}, beneath)):
+        message = json.dumps({"pins": [pin, pin | {"epoch": 2}], "version": 3, "beneath": rest})
+        header = f"object {host.first}\ntype commit\ntag odd\ntagger A <a@example.com> 1 +0000\n"
+        host.git("update-ref", f"{PINS.rstrip('/')}/odd", host.git("mktag", stdin=f"{header}\n{message}\n"))
+        assert len(await leader.origin.read_pins()) == (0 if count else 2)

@@ -20,7 +20,7 @@ async def rivals(leader, commit: str, ahead: list[str], how: str = "queued") -> 
     main = await leader.origin.read_main()
     found = await leader.mirror.inspect([*ahead, commit], main)
     *others, change = (
-        Approval(id=approval("").id, commit=each.commit, key="key", paths=each.paths) for each in found
+        Approval(id=approval("").id, commit=each.commit, key="key", paths=each.survey.paths) for each in found
     )
     if how != "queued":
         steps = await leader.steps(main, *others)

@@ -97,7 +97,7 @@ def shown(host, commit: str, format: str) -> bytes:
 async def squash(leader, commit: str, title: str | None = None) -> None:
     main = await leader.origin.read_main()
     [found] = await leader.mirror.inspect([commit], main)
-    steps = await leader.steps(main, approval(commit, title or found.title))
+    steps = await leader.steps(main, approval(commit, title or found.survey.title))
     _, landed = await leader.origin.land(leader.mark, commit, main.commit, steps)
     assert [each.changes[0].commit for each in await leader.origin.landed_since(main.commit, landed)] == [
         commit
@@ -189,9 +189,9 @@ async def test_a_squash_with_no_title_is_named_after_its_first_commit(host, lead
     commit = host.commit(first, {"a": "2"}, last)
     main = await leader.origin.read_main()
     [found] = await leader.mirror.inspect([commit], main)
-    assert found.title == last.rpartition("! ")[2]
+    assert found.survey.title == last.rpartition("! ")[2]
     await leader.origin.land(
-        leader.mark, "landing", main.commit, await leader.steps(main, approval(commit, found.title))
+        leader.mark, "landing", main.commit, await leader.steps(main, approval(commit, found.survey.title))
     )
     assert host.git("log", "-1", "--format=%s", "main") == "Retry uploads"
 

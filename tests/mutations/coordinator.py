@@ -25,10 +25,21 @@ LISTED = {
         ("an earlier request does not undo a withdrawal", "applicant.withdrawn.get(found.commit)", "None"),
         ("a purged commit is refused", " or purged.get(applicant.request.commit)", ""),
         ("a retry covers no more", "if within is not None and ", "if False and "),
-        ("a child does not overtake its parent", " or self._mirror.has(each.request.commit)", ""),
-        ("a large change is checked to its end", "result.paths is None and applicant.paths is None", "False"),
+        ("a child does not overtake its parent", " or each.request.commit in brought", ""),
+        (
+            "a large change is checked to its end",
+            "result.survey.paths is None and applicant.paths is None",
+            "False",
+        ),
         ("a pin names the parents", "self._with_needs([", "list(["),
         ("a second key is pinned", "add(approvals, other_keys,", "add(approvals, [],"),
+    ],
+    "coordinator/approvals/applicants.py": [
+        ("a light child does not pass its heavy parent", " and passed.isdisjoint(each.covers)", ""),
+        ("heavy changes keep their order", "not passed and weight <", "weight <"),
+    ],
+    "git/mirror/inspection.py": [
+        ("a survey holds only on its base", " and (known.base, known.covers) == (base, span.covers)", ""),
     ],
     "coordinator/approvals/reverts.py": [
         ("a late request makes no second revert", "if reverts and replaces", "if False and replaces"),

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import random
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, Self
 
 import aiohttp
@@ -21,6 +23,9 @@ ATTEMPT_SECONDS = 90.0
 MOST_REQUESTS = 500
 # An order that was held up by a landing has this long for a push of its own.
 AFTER_A_PUSH_SECONDS = 10.0
+# A gate that sends `Retry-After` is at work, so a request waits this long for its turn, even past patience.
+LONGEST_TURN_SECONDS = 600.0
+LONGEST_REST_SECONDS = 60
 NO_ANSWER = (aiohttp.ClientError, TimeoutError)
 
 Query = Mapping[str, str | int | None]
@@ -32,6 +37,8 @@ class Reply(NamedTuple):
     url: str
     status: int
     body: bytes
+    # What its `Retry-After` asks for.
+    rest_seconds: int = 0
 
     def json(self) -> Any:
         try:
@@ -98,6 +105,8 @@ class Client:
         self._under_way = asyncio.Semaphore(MOST_REQUESTS)
         self._current: str | None = None
         self._probes: dict[str, asyncio.Task[bool]] = {}
+        self._watches: dict[str, asyncio.Task[None]] = {}
+        self._late = Counter[str]()
         # When a probe of each last ran out of time, and when each last answered a request.
         self._silent_at: dict[str, float] = {}
         self._heard_at = dict.fromkeys(self.urls, 0.0)
@@ -135,7 +144,7 @@ class Client:
     async def _until_definite(
         self, method: str, path: str, body: object, query: Query, on_attempt: Callable[[Reply], None]
     ) -> Reply:
-        deadline = time.monotonic() + self._patience
+        deadline, last_turn = time.monotonic() + self._patience, time.monotonic() + LONGEST_TURN_SECONDS
         url = self._current = self._current or await self._first_alive()
         failures: list[Reply] = []
         while True:
@@ -147,6 +156,14 @@ class Client:
             if reply.definite:
                 self._current = url
                 return reply
+            if reply.rest_seconds and self._patience:
+                if time.monotonic() >= (max(deadline, last_turn) if reply.is_gates_error else deadline):
+                    raise Unavailable(reply.error)
+                # Those that were refused together must not come back together.
+                await asyncio.sleep(reply.rest_seconds * random.uniform(1, 2))
+                if reply.is_gates_error:
+                    deadline = max(deadline, min(time.monotonic() + self._patience, last_turn))
+                    continue
             failures.append(reply)
             if reply.is_gates_error and reply.json().get(BEHIND_A_PUSH):
                 deadline = max(deadline, time.monotonic() + AFTER_A_PUSH_SECONDS)
@@ -167,14 +184,30 @@ class Client:
     async def _attempt(self, url: str, method: str, path: str, body: object, query: Query) -> Reply:
         exchange = asyncio.create_task(self._exchange(url, method, path, body, query))
         try:
-            while not (await asyncio.wait([exchange], timeout=SUSPECT_SECONDS))[0]:
-                probe = self._probe(url)
-                await asyncio.wait([exchange, probe], return_when=asyncio.FIRST_COMPLETED)
-                if not exchange.done() and not probe.result():
-                    return Reply(url, 0, b"it is paused or cut off")
-            return exchange.result()
+            if not (await asyncio.wait([exchange], timeout=SUSPECT_SECONDS))[0]:
+                with self._watching(url) as silence:
+                    await asyncio.wait([exchange, silence], return_when=asyncio.FIRST_COMPLETED)
+            return exchange.result() if exchange.done() else Reply(url, 0, b"it is paused or cut off")
         finally:
             exchange.cancel()
+
+    @contextlib.contextmanager
+    def _watching(self, url: str) -> Iterator[asyncio.Task[None]]:
+        """Gives a task that ends once `url` does not answer. Late requests share it, so waiting is free."""
+
+        async def until_silent() -> None:
+            while await asyncio.shield(self._probe(url)):
+                await asyncio.sleep(SUSPECT_SECONDS)
+
+        if url not in self._watches or self._watches[url].done():
+            self._watches[url] = asyncio.create_task(until_silent())
+        self._late[url] += 1
+        try:
+            yield self._watches[url]
+        finally:
+            self._late[url] -= 1
+            if not self._late[url]:
+                self._watches.pop(url).cancel()
 
     async def _exchange(self, url: str, method: str, path: str, body: object, query: Query) -> Reply:
         try:
@@ -190,7 +223,9 @@ class Client:
                 ) as response,
             ):
                 self._heard_at[url] = time.monotonic()
-                return Reply(url, response.status, await response.read())
+                asked = response.headers.get(aiohttp.hdrs.RETRY_AFTER, "")
+                rest = int(min(float(asked), LONGEST_REST_SECONDS)) if asked.isdecimal() else 0
+                return Reply(url, response.status, await response.read(), rest)
         except NO_ANSWER as error:
             return Reply(url, 0, (str(error) or "timed out").encode())
 

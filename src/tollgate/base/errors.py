@@ -37,6 +37,12 @@ class Unavailable(TollgateError):
     status = 503
 
 
+class Overloaded(Unavailable):
+    """The gate works, and has more in hand than it can take in good time. Nothing has been done."""
+
+    retry_seconds = 5
+
+
 class Undated(TollgateError):
     """The request would undo an order, and does not show that it came after that."""
 

@@ -96,13 +96,18 @@ class Objects:
         """None only if git says that it is missing."""
         if not re.fullmatch("[0-9a-fA-F]{40}", oid):
             return None
+        return self.kinds([oid])[0]
+
+    def kinds(self, oids: Sequence[str]) -> list[str | None]:
+        """As `kind`, for well-formed ids. Many share one wait for git."""
+        ids = list(map(bytes.fromhex, oids))
         with self._noting_damage():
             try:
-                header = self._reader.header(bytes.fromhex(oid))
+                headers = self._reader.headers(ids)
             except GitFailed:
                 # Git may have been killed while it was idle.
-                header = self._reader.header(bytes.fromhex(oid))
-        return header.kind.decode() if header else None
+                headers = self._reader.headers(ids)
+        return [header.kind.decode() if header else None for header in headers]
 
     def ref(self, name: str) -> str | None:
         with self._noting_damage():

@@ -171,8 +171,10 @@ async def check_origin(config: Config) -> str:
             )
         if repo.dry_run:
             return f"{shown_url(repo.url)} has {repo.branch}, and a dry run pushes nothing"
-        await Origin(mirror).host.check()
-    return f"{shown_url(repo.url)} takes atomic pushes and custom refs, and a push to {repo.branch}"
+        await (host := Origin(mirror).host).check()
+        advice = await host.advice_on_refs()
+    takes = f"{shown_url(repo.url)} takes atomic pushes and custom refs, and a push to {repo.branch}"
+    return ". ".join([takes, *advice])
 
 
 async def check_forge(config: Config) -> str:

@@ -12,14 +12,14 @@ from collections.abc import AsyncIterator
 
 import aiohttp
 import msgspec
-from aiohttp import web
+from aiohttp import hdrs, web
 from aiohttp.connector import Connection
 from aiohttp.tracing import Trace
 from aiohttp.typedefs import Handler
 from yarl import URL
 
 from tollgate.base.config import Security
-from tollgate.base.errors import TollgateError
+from tollgate.base.errors import Overloaded, TollgateError
 from tollgate.base.gates import DEFAULT_GATE
 from tollgate.runtime.unsent import limit_unsent_replies
 
@@ -202,7 +202,10 @@ async def json_errors(request: web.Request, handler: Handler) -> web.StreamRespo
     try:
         return await handler(request)
     except TollgateError as error:
-        return json_response({"error": str(error), **error.facts}, error.status)
+        response = json_response({"error": str(error), **error.facts}, error.status)
+        if isinstance(error, Overloaded):
+            response.headers[hdrs.RETRY_AFTER] = str(error.retry_seconds)
+        return response
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, web.RequestPayloadError) as error:
         return json_response({"error": f"bad request: {error}"}, 400)
     except web.HTTPClientError as error:

@@ -1,15 +1,16 @@
 """Takes approvals in batches: inspect the commits, pin them on the origin, then record them."""
 
 import asyncio
+import contextlib
 import time
 from collections import Counter
-from collections.abc import Sequence, Set
-from dataclasses import dataclass, field
+from collections.abc import Awaitable, Callable, Sequence, Set
 
 import msgspec
 
 from tollgate.api.schemas import ApprovalRequest
-from tollgate.base.errors import Conflict, TollgateError, Unavailable, Undated
+from tollgate.base.errors import Conflict, Overloaded, TollgateError, Unavailable, Undated
+from tollgate.coordinator.approvals.applicants import Applicant, Line, Moment
 from tollgate.coordinator.approvals.signatures import SignatureRule
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
@@ -22,15 +23,13 @@ from tollgate.core.model import Approval, Change
 from tollgate.core.pause_wording import pause_in_words
 from tollgate.core.pauses import MAIN_IN_DOUBT
 from tollgate.core.requests import Requests, needs_of, queued_as, require_after, same_approval
-from tollgate.git.mirror.fetcher import SECONDS_A_COMMIT
-from tollgate.git.mirror.inspection import Inspected
-from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.mirror.path_check import survey_whole
+from tollgate.git.mirror.fetcher import SECONDS_A_COMMIT, Problems
+from tollgate.git.mirror.inspection import CommitSpan, Inspected
+from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.replicas import fetch_just_pushed
 from tollgate.runtime.tasks import Background, both, race
 from tollgate.runtime.turns import thin_out
 
-BATCH = 500
 # What the approvals of one batch cover, counted for each. They are recorded in one turn of the event loop.
 BATCH_COMMITS = 50_000
 # A batch costs about as much as one approval. So while several are in hand, batches begin up to this far
@@ -43,70 +42,6 @@ CROWD = 50
 SPARE_SECONDS = 0.2
 MOST_WAITING = 20_000
 MOST_QUEUED = 50_000
-
-
-@dataclass(eq=False, frozen=True)
-class _Moment:
-    """The queue as it was when some requests came."""
-
-    queue: tuple[int, ...]
-    next_change: int
-
-
-@dataclass(eq=False)
-class _Applicant:
-    request: ApprovalRequest
-    by: str
-    pull: int | None
-    needs: Sequence[int]
-    asked_at: float | None
-    within: Set[str] | None
-    came: _Moment
-    # It may be older than any withdrawal.
-    is_undated: bool
-    # The failed change in whose place the gate queues it.
-    replaces: Change | None
-    # The change, and whether this request made it.
-    answer: asyncio.Future[tuple[Change, bool]] = field(default_factory=asyncio.Future)
-    # The changes that its `after` and `needs` name, as far as they exist.
-    named: dict[int, Change] = field(default_factory=dict)
-    # By commit: the changes that have been withdrawn since it came. It must not bring them back.
-    withdrawn: dict[str, Change] = field(default_factory=dict)
-    # The change that its commit is already queued as, under another key.
-    queued_as: Change | None = None
-    # Why it can't be compared with the origin's main. A repeat of a known key is answered all the same.
-    obstacle: TollgateError | None = None
-    # Of a large change, once it has been checked.
-    paths: tuple[str, ...] | None = None
-    is_set_aside: bool = False
-
-    def accept(self, change: Change, *, created: bool) -> None:
-        if not self.answer.done():
-            self.answer.set_result((change, created))
-
-    def refuse(self, error: TollgateError) -> None:
-        if not self.answer.done():
-            self.answer.set_exception(error)
-
-
-class _Line:
-    def __init__(self) -> None:
-        self._waiting: list[_Applicant] = []
-        self._joined = asyncio.Event()
-
-    def join(self, applicants: list[_Applicant]) -> None:
-        self._waiting += applicants
-        self._joined.set()
-
-    async def take(self) -> list[_Applicant]:
-        while not self._waiting:
-            self._joined.clear()
-            await self._joined.wait()
-        return self.take_ready(BATCH)
-
-    def take_ready(self, most: int) -> list[_Applicant]:
-        batch, self._waiting = self._waiting[:most], self._waiting[most:]
-        return batch
 
 
 class Admission:
@@ -123,16 +58,16 @@ class Admission:
         self._engine, self._state = engine, engine.state
         self._archive, self._mirror, self._assembler = archive, mirror, assembler
         self._pins, self._lander, self._signatures = pins, lander, signatures
-        self._to_fetch, self._to_admit = _Line(), _Line()
+        self._to_fetch, self._to_weigh, self._to_inspect, self._to_admit = (Line() for _ in range(4))
         self._aside = Background()
         # In order of arrival.
-        self._fetching: dict[_Applicant, asyncio.Task[None]] = {}
+        self._fetching: dict[Applicant, asyncio.Task[None]] = {}
         # By the commit of each large change that is being checked: its applicant, and those behind that.
-        self._surveys: dict[str, list[_Applicant]] = {}
-        self._unanswered: set[_Applicant] = set()
+        self._surveys: dict[str, list[Applicant]] = {}
+        self._unanswered: set[Applicant] = set()
         # Ids of failed pins are not used again in this term.
         self._next_id = 0
-        self._moment = _Moment((), 0)
+        self._moment = Moment((), 0)
         # What the last batch took until its pins were ready.
         self._inspection_seconds = 0.0
 
@@ -154,8 +89,8 @@ class Admission:
         would cover any other commit. One that `replaces` a failed change is refused unless that may return.
         """
         if len(self._unanswered) >= MOST_WAITING:
-            raise Unavailable(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
-        applicant = _Applicant(request, by, pull, needs, asked_at, within, self._now(), is_undated, replaces)
+            raise Overloaded(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
+        applicant = Applicant(request, by, pull, needs, asked_at, within, self._now(), is_undated, replaces)
         self._unanswered.add(applicant)
         self._to_fetch.join([applicant])
         try:
@@ -165,15 +100,17 @@ class Admission:
         await thin_out()
         return answer
 
-    def _now(self) -> _Moment:
+    def _now(self) -> Moment:
         queue, next_change = self._state.queue, self._state.next_change
         if (len(self._moment.queue), self._moment.next_change) != (len(queue), next_change):
-            self._moment = _Moment(tuple(queue), next_change)
+            self._moment = Moment(tuple(queue), next_change)
         return self._moment
 
     async def run(self) -> None:
         try:
-            await race(self._keep_fetching(), self._keep_admitting(), self._aside.run())
+            await race(
+                self._keep_fetching(), self._keep_inspecting(), self._keep_admitting(), self._aside.run()
+            )
         finally:
             for applicant in self._unanswered:
                 applicant.refuse(Unavailable("this coordinator no longer leads: try again"))
@@ -182,21 +119,24 @@ class Admission:
         """Gets the next batch's commits while the last one is pinned, but does not wait out a slow fetch."""
         while True:
             batch, began = await self._to_fetch.take(), time.monotonic()
-            timeout_seconds = BATCH_SECONDS + SECONDS_A_COMMIT * len(batch)
-            await asyncio.wait([self._aside.start(self._fetch(batch))], timeout=timeout_seconds)
+            await asyncio.wait([fetch := self._aside.start(self._fetch(batch))], timeout=BATCH_SECONDS)
+            if len(self._to_fetch) >= CROWD:
+                # A crowd's fetches would only compete with each other.
+                await asyncio.wait([fetch], timeout=SECONDS_A_COMMIT * len(batch))
             if 1 < len(self._unanswered.difference(self._fetching)) < CROWD:
                 took = time.monotonic() - began
                 await asyncio.sleep(min(BATCH_SECONDS, GAP_PER_FETCH_SECOND * took) - took)
 
-    async def _fetch(self, batch: list[_Applicant]) -> None:
+    async def _fetch(self, batch: list[Applicant]) -> None:
         """Makes sure of main too. Each goes on as soon as its own commit is here."""
-        fetches = {}
+        fetches: dict[Applicant, asyncio.Task[None]] = {}
         try:
             self._require_known_main()
             unpinned = {each.request.commit for each in batch}.difference(self._state.holders)
-            fetches = {each: self._aside.start(self._fetch_one(each)) for each in batch}
             with self._engine.faults.contained("approvals"):
-                purged, _ = await both(self._mirror.purged(unpinned), self._lander.confirm_main())
+                purged, _ = await both(
+                    self._start_fetches(batch, unpinned, fetches), self._lander.confirm_main()
+                )
         except TollgateError as error:
             for applicant in batch:
                 applicant.obstacle = error
@@ -205,19 +145,40 @@ class Admission:
         for applicant in batch:
             applicant.obstacle = applicant.obstacle or purged.get(applicant.request.commit)
         self._fetching |= fetches
-        while awaited := [self._fetching[each] for each in batch if each in self._fetching]:
-            await asyncio.wait(awaited, return_when=asyncio.FIRST_COMPLETED)
-            # A parent whose commit came with its child's must not be overtaken by that child.
-            line = list(self._fetching.items())
-            while line and not line[-1][1].done():
-                line.pop()
-            ready = [each for each, fetch in line if fetch.done() or self._mirror.has(each.request.commit)]
-            for applicant in ready:
-                del self._fetching[applicant]
+        some_ended = asyncio.Event()
+        for fetch in fetches.values():
+            fetch.add_done_callback(lambda _: some_ended.set())
+        while not self._fetching.keys().isdisjoint(batch):
+            await some_ended.wait()
+            some_ended.clear()
+            ready = self._take_fetched()
             await self._check_signatures(ready)
-            self._to_admit.join(ready)
+            self._to_weigh.join(ready)
 
-    async def _check_signatures(self, batch: list[_Applicant]) -> None:
+    async def _start_fetches(
+        self, batch: list[Applicant], unpinned: Set[str], fetches: dict[Applicant, asyncio.Task[None]]
+    ) -> Problems:
+        """Fills in `fetches`. Returns the commits that were here already, and that the origin has purged."""
+        known = unpinned - self._mirror.unfetched(unpinned)
+        await self._mirror.start_fetching([each.request.commit for each in batch])
+        fetches |= {each: self._aside.start(self._fetch_one(each)) for each in batch}
+        return await self._mirror.purged(known)
+
+    def _take_fetched(self) -> list[Applicant]:
+        """A parent whose commit came with its child's must not be overtaken by that child."""
+        ahead = list(self._fetching.items())
+        while ahead and not (ahead[-1][1].done() and not ahead[-1][0].obstacle):
+            ahead.pop()
+        slow = {each.request.commit for each, fetch in ahead if not fetch.done()}
+        brought = slow - self._mirror.unfetched(slow)
+        ready = [
+            each for each, fetch in self._fetching.items() if fetch.done() or each.request.commit in brought
+        ]
+        for applicant in ready:
+            del self._fetching[applicant]
+        return ready
+
+    async def _check_signatures(self, batch: list[Applicant]) -> None:
         """The forge has judged those of a pull request."""
         new = [
             each for each in batch if not (each.obstacle or each.pull or self._is_queued(each.request.commit))
@@ -235,23 +196,59 @@ class Admission:
         if pause := self._engine.view.pauses.find(*MAIN_IN_DOUBT):
             raise Unavailable(pause_in_words(pause))
 
-    async def _fetch_one(self, applicant: _Applicant) -> None:
+    async def _fetch_one(self, applicant: Applicant) -> None:
         try:
             with self._engine.faults.contained(_work_of(applicant)):
                 await fetch_just_pushed(self._mirror, applicant.request.commit)
         except TollgateError as error:
             applicant.obstacle = applicant.obstacle or error
 
-    async def _survey(self, applicant: _Applicant, base: str) -> None:
+    async def _survey(self, applicant: Applicant, base: str) -> None:
         """A change to very many files is checked outside its batch, and then joins another."""
         try:
             with self._engine.faults.contained(_work_of(applicant)):
-                applicant.paths = await survey_whole(self._mirror.objects, base, applicant.request.commit)
+                applicant.paths = await self._mirror.surveyor.whole(base, applicant.request.commit)
         except TollgateError as error:
             applicant.obstacle = error
         for each in (waiting := self._surveys.pop(applicant.request.commit)):
             each.is_set_aside = False
         self._to_admit.join(waiting)
+
+    async def _keep_inspecting(self) -> None:
+        """Surveys the next batch of a crowd while the last one is pinned. It decides nothing."""
+        while True:
+            if not self._to_inspect:
+                await self._to_weigh.until_joined()
+            self._to_inspect.join(arrived := self._to_weigh.take_ready())
+            is_crowded = (
+                len(self._unanswered) >= CROWD or self._to_inspect.has_heavy or self._to_admit.has_heavy
+            )
+            if is_crowded:
+                await self._look_ahead(self._weigh, arrived)
+            batch = self._to_inspect.take_ready()
+            if is_crowded:
+                await self._look_ahead(self._inspect, batch)
+            self._to_admit.join(batch)
+
+    async def _look_ahead(
+        self, look: Callable[[list[Applicant], Main], Awaitable[None]], batch: list[Applicant]
+    ) -> None:
+        """Whatever goes wrong here is met again in the batch's own turn, and answered there."""
+        sound = [each for each in _pending(batch) if not each.obstacle]
+        if sound and (main := self._assembler.main):
+            with contextlib.suppress(TollgateError), self._engine.faults.contained(None):
+                await look(sound, main)
+
+    async def _weigh(self, batch: list[Applicant], main: Main) -> None:
+        spans = await self._mirror.spans([each.request.commit for each in batch], main)
+        for applicant in batch:
+            span = spans[applicant.request.commit]
+            applicant.covers = span.covers if isinstance(span, CommitSpan) else ()
+
+    async def _inspect(self, batch: list[Applicant], main: Main) -> None:
+        results = await self._mirror.inspect([each.request.commit for each in batch], main)
+        for applicant, result in zip(batch, results, strict=True):
+            applicant.inspected = result if isinstance(result, Inspected) else None
 
     async def _keep_admitting(self) -> None:
         while True:
@@ -261,7 +258,7 @@ class Admission:
                     await self._mirror.pace.until_free(sooner=SPARE_SECONDS + 2 * self._inspection_seconds)
                     async with self._lander.main_lock:
                         # Those that came while it waited for its turn share the push.
-                        batch += self._to_admit.take_ready(BATCH - len(batch))
+                        batch += self._to_admit.take_ready(besides=batch)
                         faults = await self._engine.faults.serve_batch(batch, self._admit, _work_of)
                     for applicant, fault in faults:
                         applicant.refuse(fault)
@@ -269,7 +266,7 @@ class Admission:
                     for applicant in _pending(batch):
                         applicant.refuse(error)
 
-    async def _admit(self, batch: list[_Applicant]) -> None:
+    async def _admit(self, batch: list[Applicant]) -> None:
         """Those left without an answer overlap with another, or find the batch full, and go in the next."""
         began = time.monotonic()
         await self._answer_from_record(_pending(batch))
@@ -285,10 +282,12 @@ class Admission:
         room = MOST_QUEUED - len(self._state.queue)
         if unanswered and room <= 0:
             raise Unavailable(f"the queue is full, with {MOST_QUEUED} changes: try again later")
-        results = await self._assembler.coverage.inspect([each.request.commit for each in unanswered], main)
+        earlier = {each.request.commit: each.inspected for each in unanswered if each.inspected}
+        asked = [each.request.commit for each in unanswered]
+        results = await self._assembler.coverage.inspect(asked, main, earlier)
         results = await self._refusing_undated(unanswered, results)
         await self._note_withdrawals(unanswered)
-        accepted: list[tuple[_Applicant, Approval]] = []
+        accepted: list[tuple[Applicant, Approval]] = []
         keys = set(repeats)
         commits, covered = set[str](), 0
         for applicant, result in zip(unanswered, results, strict=True):
@@ -303,7 +302,7 @@ class Admission:
                 # It must not overtake its parent, which would then be inside a queued change.
                 applicant.is_set_aside = True
                 self._surveys[surveyed].append(applicant)
-            elif result.paths is None and applicant.paths is None:
+            elif result.survey.paths is None and applicant.paths is None:
                 applicant.is_set_aside = True
                 self._surveys[applicant.request.commit] = [applicant]
                 self._aside.start(self._survey(applicant, result.base))
@@ -317,7 +316,7 @@ class Admission:
         self._inspection_seconds = time.monotonic() - began
         await self._pin_and_record(accepted, list(repeats.values()), queued)
 
-    async def _answer_from_record(self, batch: list[_Applicant]) -> None:
+    async def _answer_from_record(self, batch: list[Applicant]) -> None:
         earlier = await self._archive.by_keys([each.request.key for each in batch])
         ids = {id for each in batch for id in _named_by(each)}
         named = {change.id: change for change in await self._archive.changes(sorted(ids))}
@@ -343,7 +342,7 @@ class Admission:
                 applicant.refuse(error)
 
     async def _refusing_undated(
-        self, batch: list[_Applicant], results: Sequence[Inspected | TollgateError]
+        self, batch: list[Applicant], results: Sequence[Inspected | TollgateError]
     ) -> list[Inspected | TollgateError]:
         """With a refusal for each undated request that would bring back a commit that was withdrawn."""
         brought = [
@@ -360,7 +359,7 @@ class Admission:
                 refused[number] = Undated(f"it would bring back change {max(unnamed)}, which was withdrawn")
         return refused
 
-    async def _note_withdrawals(self, batch: list[_Applicant]) -> None:
+    async def _note_withdrawals(self, batch: list[Applicant]) -> None:
         """Returns with none missed: a change that has not been looked at is still queued."""
         state, moments = self._state, {each.came for each in batch}
         seen: dict[int, Change | None] = {}
@@ -380,7 +379,7 @@ class Admission:
         for applicant in batch:
             applicant.withdrawn = withdrawn[applicant.came]
 
-    def _approval(self, applicant: _Applicant, found: Inspected) -> Approval:
+    def _approval(self, applicant: Applicant, found: Inspected) -> Approval:
         request = applicant.request
         id = max(self._next_id, self._state.next_change)
         self._next_id = id + 1
@@ -392,9 +391,9 @@ class Admission:
             id=id,
             commit=request.commit,
             key=request.key,
-            author=request.author or found.author,
-            author_address=self._mirror.objects.author_address_of(request.commit),
-            title=request.title or found.title,
+            author=request.author or found.survey.author,
+            author_address=found.survey.author_address,
+            title=request.title or found.survey.title,
             title_given=bool(request.title),
             ref=request.ref,
             after=request.after,
@@ -402,7 +401,7 @@ class Admission:
             pull=applicant.pull,
             asked_at=applicant.asked_at,
             covers=found.covers,
-            paths=found.paths or applicant.paths or (),
+            paths=found.survey.paths or applicant.paths or (),
             needs=(*unmet, *lost),
         )
         return in_place_of(applicant.replaces, approval) if applicant.replaces else approval
@@ -421,7 +420,7 @@ class Admission:
         ]
 
     async def _pin_and_record(
-        self, accepted: list[tuple[_Applicant, Approval]], repeats: list[_Applicant], queued: list[Change]
+        self, accepted: list[tuple[Applicant, Approval]], repeats: list[Applicant], queued: list[Change]
     ) -> None:
         other_keys = [
             (change, each.request.key, (*change.also_by, each.by))
@@ -460,7 +459,7 @@ class Admission:
             applicant.accept(change, created=True)
 
 
-def _named_by(applicant: _Applicant) -> list[int]:
+def _named_by(applicant: Applicant) -> list[int]:
     return [*applicant.needs, *filter(None, [applicant.request.after])]
 
 
@@ -468,7 +467,7 @@ def _has_merged(change: Change | None) -> bool:
     return change is not None and change.state == "merged"
 
 
-def _objection(applicant: _Applicant, found: Inspected) -> Conflict | None:
+def _objection(applicant: Applicant, found: Inspected) -> Conflict | None:
     if change := applicant.withdrawn.get(found.commit):
         return Conflict(f"that commit was withdrawn, as change {change.id}, after this request was made")
     within = applicant.within
@@ -481,18 +480,18 @@ def _objection(applicant: _Applicant, found: Inspected) -> Conflict | None:
     return None
 
 
-def _pending(batch: list[_Applicant]) -> list[_Applicant]:
+def _pending(batch: list[Applicant]) -> list[Applicant]:
     """Each once: one that was set aside may have joined the same batch again."""
     return [each for each in dict.fromkeys(batch) if not (each.answer.done() or each.is_set_aside)]
 
 
-def _work_of(applicant: _Applicant) -> str:
+def _work_of(applicant: Applicant) -> str:
     return f"the approval of commit {applicant.request.commit}"
 
 
-def _with_room_for_keys(batch: list[_Applicant]) -> dict[str, _Applicant]:
+def _with_room_for_keys(batch: list[Applicant]) -> dict[str, Applicant]:
     """By key, those that approve a queued commit again. It refuses any for which that has no room."""
-    repeats, added = dict[str, _Applicant](), Counter[int]()
+    repeats, added = dict[str, Applicant](), Counter[int]()
     for each in batch:
         if (change := each.queued_as) and each.request.key not in repeats:
             added[change.id] += 1

@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 from collections.abc import Callable, Coroutine
+from functools import partial
 from typing import Any, NoReturn, TypeVar
 
 import aiohttp
-from aiohttp import web
+from aiohttp import hdrs, web
 
-from tollgate.base.errors import Unavailable
+from tollgate.base.errors import Overloaded, Unavailable
+from tollgate.coordinator.http.lane import Lane
 from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.leader import Leader
@@ -21,8 +23,14 @@ FORWARDED = "Tollgate-Forwarded"
 # A request that arrives during a failover waits this long for the new leader.
 ELECTION_SECONDS = 3.0
 ANSWER_SECONDS = 80.0
-# Passed on at once. Reads have their own limits, in `readers.py`, and wait behind none of these.
+# Passed on at once: so many approvals, and so many other writes, since an order must not wait behind a burst.
+# Reads have their own limits, in `readers.py`, and wait behind none of these.
 MOST_WRITES = 500
+# In the leader's hands at once: a batch for each step of admission.
+MOST_APPROVALS = 3000
+# In each of those lines. A request that has stood in both still has time to be served, so no work is wasted.
+LONGEST_WAIT_SECONDS = 30.0
+TOO_MANY = "the gate has more requests in hand than it can take now: send this one again shortly"
 _NOT_FORWARDED = {
     *("host", "connection", "expect", "content-length"),
     *("accept-encoding", "content-encoding", "transfer-encoding"),
@@ -40,10 +48,19 @@ def require_caller(request: web.Request) -> None:
         raise Unavailable("the caller has hung up")
 
 
+def _is_approval(request: web.Request) -> bool:
+    return (request.method, request.path) == ("POST", "/v1/changes")
+
+
+def _lane(places: int) -> Lane:
+    return Lane(places, LONGEST_WAIT_SECONDS, partial(Overloaded, TOO_MANY))
+
+
 class Forwarder:
     def __init__(self, session: aiohttp.ClientSession, election: Election) -> None:
         self._session, self._election = session, election
-        self._writes = asyncio.Semaphore(MOST_WRITES)
+        self._approvals_out, self._other_writes_out = _lane(MOST_WRITES), _lane(MOST_WRITES)
+        self._approvals = _lane(MOST_APPROVALS)
 
     async def via_leader(self, request: web.Request, answer: OnLeader[T]) -> T | Reply:
         election = self._election
@@ -57,12 +74,19 @@ class Forwarder:
         election = self._election
         require_caller(request)
         if election.leader:
-            work: Coroutine[Any, Any, T | Reply] = answer(election.leader)
+            work: Coroutine[Any, Any, T | Reply] = self._answer(request, answer, election.leader)
         elif election.other and FORWARDED not in request.headers:
             work = self._forward(request, election.other)
         else:
             raise Unavailable(election.why_leaderless)
         return await race(work, self._give_up(election.leader, election.other, seconds))
+
+    async def _answer(self, request: web.Request, answer: OnLeader[T], leader: Leader) -> T:
+        if not _is_approval(request):
+            return await answer(leader)
+        async with self._approvals.place():
+            require_caller(request)
+            return await answer(leader)
 
     async def _give_up(self, leader: Leader | None, other: Term | None, seconds: float) -> NoReturn:
         election = self._election
@@ -79,7 +103,7 @@ class Forwarder:
             return await self._send(request, term, None)
         # A slow sender must not hold a place.
         body = await request.read()
-        async with self._writes:
+        async with (self._approvals_out if _is_approval(request) else self._other_writes_out).place():
             require_caller(request)
             return await self._send(request, term, body)
 
@@ -95,7 +119,9 @@ class Forwarder:
                 headers=headers | {FORWARDED: "1", "Accept-Encoding": "identity"},
                 allow_redirects=False,
             ) as reply:
-                return Reply(reply.status, await reply.read(), reply.content_type)
+                return Reply(
+                    reply.status, await reply.read(), reply.content_type, reply.headers.get(hdrs.RETRY_AFTER)
+                )
         except aiohttp.ClientSSLError as error:
             raise Unavailable(f"TLS with the leader, {term.name}, failed: {error.os_error}") from None
         except (aiohttp.ClientError, TimeoutError):

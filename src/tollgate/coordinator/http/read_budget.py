@@ -1,13 +1,14 @@
 """Keeps a crowd of readers to a share of a coordinator's time and memory, so that writes get the rest."""
 
 import asyncio
-import contextlib
 import time
 import types
-from collections.abc import AsyncIterator, Callable, Coroutine, Generator
+from collections.abc import Callable, Coroutine, Generator
+from functools import partial
 from typing import Any, TypeVar
 
 from tollgate.base.errors import Unavailable
+from tollgate.coordinator.http.lane import Lane
 
 T = TypeVar("T")
 
@@ -17,23 +18,8 @@ LONGEST_WAIT_SECONDS = 10.0
 TOO_MANY = "the gate has more readers than it has time for: try again"
 
 
-class Lane:
-    """Lets so many reads of one kind be under way. The others wait in line, and hold nothing meanwhile."""
-
-    def __init__(self, places: int) -> None:
-        self._places = asyncio.Semaphore(places)
-
-    @contextlib.asynccontextmanager
-    async def place(self) -> AsyncIterator[None]:
-        try:
-            async with asyncio.timeout(LONGEST_WAIT_SECONDS):
-                await self._places.acquire()
-        except TimeoutError:
-            raise Unavailable(TOO_MANY) from None
-        try:
-            yield
-        finally:
-            self._places.release()
+def lane_for_reads(places: int) -> Lane:
+    return Lane(places, LONGEST_WAIT_SECONDS, partial(Unavailable, TOO_MANY))
 
 
 class Budget:

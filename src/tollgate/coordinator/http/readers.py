@@ -9,7 +9,7 @@ from tollgate.api.schemas import Status, Workers
 from tollgate.base.config import Config
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.http.forwarding import Forwarder, OnLeader
-from tollgate.coordinator.http.read_budget import Budget, Lane
+from tollgate.coordinator.http.read_budget import Budget, lane_for_reads
 from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.http.routes import (
     Page,
@@ -49,7 +49,7 @@ class Readers:
         self._http, self._summaries, self._items, self._lists = (
             Budget(share, self._is_crowded) for share in (0.2, 0.1, 0.15, 0.15)
         )
-        self._lanes = {kind: Lane(places) for kind, places in PLACES.items()}
+        self._lanes = {kind: lane_for_reads(places) for kind, places in PLACES.items()}
 
     def _is_crowded(self) -> bool:
         return self._count > FEW and self._election.leader is not None

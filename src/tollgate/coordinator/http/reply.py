@@ -4,7 +4,7 @@ import asyncio
 import gzip
 from dataclasses import dataclass
 
-from aiohttp import web
+from aiohttp import hdrs, web
 
 LEAST_COMPRESSED_BYTES = 4096
 # To compress this much takes a millisecond.
@@ -16,6 +16,7 @@ class Reply:
     status: int
     body: bytes
     content_type: str = "application/json"
+    retry_after: str | None = None
     _compressed: bytes | None = None
 
     async def prepare_for(self, request: web.Request) -> None:
@@ -25,6 +26,8 @@ class Reply:
 
     def to(self, request: web.Request) -> web.Response:
         response = web.Response(body=self.body, status=self.status, content_type=self.content_type)
+        if self.retry_after:
+            response.headers[hdrs.RETRY_AFTER] = self.retry_after
         if len(self.body) >= LEAST_COMPRESSED_BYTES and _takes_gzip(request):
             response.body = self._compress()
             response.headers.update({"Content-Encoding": "gzip", "Vary": "Accept-Encoding"})

@@ -1,6 +1,6 @@
 """Checks that a change would bring exactly what was approved: at its approval, and before each merge."""
 
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 
 from tollgate.base.errors import Conflict, TollgateError
 from tollgate.coordinator.merging.lost_squashes import LostSquashes
@@ -22,9 +22,11 @@ class Coverage:
         self._undone = UndoneWork(mirror, merger)
         self._lost = LostSquashes(state, archive, mirror, merger)
 
-    async def inspect(self, commits: Sequence[str], main: Main) -> list[Inspected | TollgateError]:
+    async def inspect(
+        self, commits: Sequence[str], main: Main, earlier: Mapping[str, Inspected]
+    ) -> list[Inspected | TollgateError]:
         """As the mirror's, and it refuses a commit that an earlier squash would make land wrongly."""
-        results = await self._mirror.inspect(commits, main)
+        results = await self._mirror.inspect(commits, main, earlier)
         unlinked = await self._unlinked([each for each in results if isinstance(each, Inspected)], main)
         for place, (commit, found) in enumerate(zip(commits, results, strict=True)):
             if isinstance(found, Inspected | Conflict):

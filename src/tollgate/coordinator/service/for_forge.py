@@ -14,7 +14,6 @@ from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.inspection import Inspected
 from tollgate.git.mirror.lost import lost_from
 from tollgate.git.mirror.mirror import Main, Mirror
-from tollgate.git.mirror.path_check import survey_whole
 from tollgate.store.interface import Store, Term
 
 
@@ -130,8 +129,8 @@ class CommitsForForge:
             return None
         if isinstance(found, TollgateError):
             raise found
-        if found.paths is None:
-            await survey_whole(self._mirror.objects, found.base, commit)
+        if found.survey.paths is None:
+            await self._mirror.surveyor.whole(found.base, commit)
         return found
 
     async def _merged_tree(self, commit: str, main: Main) -> str | None:

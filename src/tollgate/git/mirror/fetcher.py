@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import enum
 import re
 import tempfile
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 from statistics import median
 
@@ -22,6 +23,10 @@ ARRIVAL_POLL_SECONDS = 0.005
 MOST_FETCHED_AT_ONCE = 500
 MOST_HASHED_BYTES = 2**25
 MOST_FETCHES = 16
+# If a fetch of more commits is refused, the origin's refs tell which of them it has for certain.
+FEW_COMMITS = 16
+# For the others, which may each need a fetch of its own.
+MOST_DOUBTFUL_FETCHES = 2
 # A fetch of several commits that takes this long, and twice as long as usual, is made again in parts.
 LEAST_WAIT_SECONDS = 0.25
 SECONDS_A_COMMIT = 0.003
@@ -42,6 +47,14 @@ class NotOnOrigin(TollgateError):
         super().__init__(f"commit {commit} is not on the origin: push it first")
 
 
+class _Again(enum.Enum):
+    """Why several commits are to be fetched again, in parts."""
+
+    SLOW = enum.auto()
+    ABSENT = enum.auto()
+    MALFORMED = enum.auto()
+
+
 class Fetcher:
     """Commits that are asked for at the same moment share a fetch, and no commit is in two at once."""
 
@@ -55,6 +68,7 @@ class Fetcher:
         self._arrivals: dict[str, asyncio.Future[TollgateError | None]] = {}
         self._unsent: list[str] = []
         self._slots = asyncio.Semaphore(MOST_FETCHES)
+        self._doubtful_slots = asyncio.Semaphore(MOST_DOUBTFUL_FETCHES)
         self._seconds: deque[float] = deque([0.0], maxlen=9)
         self._last_fetched_at = 0.0
         # They came in large packs, and no ref of the mirror may lead to them yet.
@@ -71,8 +85,12 @@ class Fetcher:
         for count, commit in enumerate(dict.fromkeys(commits), 1):
             if not _is_full_id(commit):
                 problems[commit] = TollgateError("commit must be a full id: 40 lower-case hex digits")
-            elif not (kind := self._kind(commit)):
-                arrivals[commit] = self._arrivals.get(commit) or self._ask_for(commit)
+            elif self._is_known(commit):
+                pass
+            elif arrival := self._arrivals.get(commit):
+                arrivals[commit] = arrival
+            elif not (kind := self._kinds([commit])[commit]):
+                arrivals[commit] = self._ask_for(commit)
             elif kind != "commit":
                 problems[commit] = _not_a_commit(commit, kind)
             if count % MOST_FETCHED_AT_ONCE == 0:
@@ -81,6 +99,15 @@ class Fetcher:
             if problem := await asyncio.shield(arrival):
                 problems[commit] = problem
         return problems
+
+    def unasked(self, commits: Iterable[str]) -> list[str]:
+        """Those that are neither here nor on their way."""
+        kinds = self._kinds([each for each in commits if each not in self._arrivals])
+        return [commit for commit, kind in kinds.items() if not kind]
+
+    def start(self, unasked: Iterable[str]) -> None:
+        for commit in unasked:
+            self._ask_for(commit)
 
     async def next_unfetched(self) -> list[str]:
         """The commits of the next fetch that fails, for no fault of theirs."""
@@ -106,24 +133,23 @@ class Fetcher:
     def _ask_for(self, commit: str) -> asyncio.Future[TollgateError | None]:
         if len(self._unsent) in (0, MOST_FETCHED_AT_ONCE):
             self._unsent = []
-            self._maintenance.start(self._bring(self._unsent))
+            self._maintenance.start(self._bring(self._unsent, self._slots))
         self._unsent.append(commit)
         arrival = self._arrivals[commit] = asyncio.get_running_loop().create_future()
         # Whoever asked may have gone by the time it fails.
         arrival.add_done_callback(asyncio.Future.exception)
         return arrival
 
-    async def _bring(self, commits: list[str], *, is_part: bool = False) -> None:
+    async def _bring(self, commits: list[str], slots: asyncio.Semaphore, *, is_part: bool = False) -> None:
         """Settles each one's arrival, whatever happens."""
         if commits is self._unsent:
             self._unsent = []
         try:
-            async with self._slots:
+            async with slots:
                 outcome = await race(self._try(commits), self._until_too_slow(commits, is_part=is_part))
-            if isinstance(outcome, int):
-                size = -(-len(commits) // outcome)
-                for first in range(0, len(commits), size):
-                    self._maintenance.start(self._bring(commits[first : first + size], is_part=True))
+            if isinstance(outcome, _Again):
+                for part, its_slots in await self._parts(commits, slots, outcome):
+                    self._maintenance.start(self._bring(part, its_slots, is_part=True))
                 return
             outcome = outcome or await self._non_commits(commits)
         except BaseException as error:
@@ -136,8 +162,20 @@ class Fetcher:
             for commit in commits:
                 self._arrivals.pop(commit).set_result(outcome.get(commit))
 
-    async def _until_too_slow(self, commits: list[str], *, is_part: bool) -> int:
-        """Ends when a large commit seems to be holding up the others. Returns how many parts to make.
+    async def _parts(
+        self, commits: list[str], slots: asyncio.Semaphore, why: _Again
+    ) -> list[tuple[list[str], asyncio.Semaphore]]:
+        """A crowd of commits that nobody pushed must hold up neither their batch nor later fetches."""
+        if why is _Again.ABSENT and slots is self._slots and len(commits) > FEW_COMMITS:
+            tips = set((await self._remote.all_refs()).values())
+            listed, doubtful = [c for c in commits if c in tips], [c for c in commits if c not in tips]
+            if doubtful:
+                return [(doubtful, self._doubtful_slots), *([(listed, slots)] if listed else [])]
+        size = -(-len(commits) // (PARTS if why is _Again.SLOW or slots is self._doubtful_slots else 2))
+        return [(commits[first : first + size], slots) for first in range(0, len(commits), size)]
+
+    async def _until_too_slow(self, commits: list[str], *, is_part: bool) -> _Again:
+        """Ends when a large commit seems to be holding up the others.
 
         A part is cut again only once another fetch has ended, which shows that the origin is not just slow.
         """
@@ -147,10 +185,10 @@ class Fetcher:
         )
         while len(commits) == 1 or (is_part and self._last_fetched_at < began):
             await asyncio.sleep(LEAST_WAIT_SECONDS)
-        return PARTS
+        return _Again.SLOW
 
-    async def _try(self, commits: list[str]) -> Problems | int:
-        """Git does not say reliably which commit it objects to, so several are to be tried in two parts."""
+    async def _try(self, commits: list[str]) -> Problems | _Again:
+        """Git does not say reliably which commit it objects to, so several are to be tried in parts."""
         began = time.monotonic()
         try:
             await self._fetch_checked(commits)
@@ -162,7 +200,7 @@ class Fetcher:
                 await self._on_failure(self._failures)
                 raise
             if len(commits) > 1:
-                return 2
+                return _Again.ABSENT if absent else _Again.MALFORMED
             if absent:
                 return {commits[0]: NotOnOrigin(commits[0])}
             detail = str(error).partition(": ")[2]
@@ -173,8 +211,8 @@ class Fetcher:
 
     async def _non_commits(self, fetched: list[str]) -> Problems:
         problems = {}
-        for commit in fetched:
-            if not (kind := self._kind(commit)):
+        for commit, kind in self._kinds(fetched).items():
+            if not kind:
                 await self._maintenance.repair()
                 raise GitFailed(f"the mirror can't read {commit}, which it has just fetched")
             if kind != "commit":
@@ -182,19 +220,31 @@ class Fetcher:
         return problems
 
     def has(self, commit: str) -> bool:
-        """No sweep takes what came from the origin, so git is not asked twice."""
-        is_known = self._seen_in.get(commit) == self._maintenance.generation
-        return is_known or (_is_full_id(commit) and self._kind(commit) == "commit")
+        return self._is_known(commit) or not self.lacks([commit])
 
-    def _kind(self, id: str) -> str | None:
+    def lacks(self, commits: Collection[str]) -> set[str]:
+        """Those that are not here as commits."""
+        kinds = self._kinds(list(commits))
+        return {commit for commit in commits if kinds.get(commit) != "commit"}
+
+    def _is_known(self, commit: str) -> bool:
+        """No sweep takes what came from the origin, so git is not asked twice."""
+        return self._seen_in.get(commit) == self._maintenance.generation
+
+    def _kinds(self, ids: Sequence[str]) -> dict[str, str | None]:
+        """Of those that are well formed."""
         if len(self._seen_in) > CACHED_FACTS:
             self._seen_in.clear()
-        if (kind := self._from_origin.kind(id)) == "commit":
-            self._seen_in[id] = self._maintenance.generation
-        elif kind and self._from_origin.size_of(bytes.fromhex(id)) <= MOST_HASHED_BYTES:
-            # A damaged index may lead to another object. This then raises, and has the mirror checked.
-            self._from_origin.read(bytes.fromhex(id))
-        return kind
+        kinds: dict[str, str | None] = dict.fromkeys(filter(self._is_known, ids), "commit")
+        unknown = [id for id in ids if id not in kinds and _is_full_id(id)]
+        for id, kind in zip(unknown, self._from_origin.kinds(unknown), strict=True):
+            kinds[id] = kind
+            if kind == "commit":
+                self._seen_in[id] = self._maintenance.generation
+            elif kind and self._from_origin.size_of(bytes.fromhex(id)) <= MOST_HASHED_BYTES:
+                # A damaged index may lead to another object. This then raises, and has the mirror checked.
+                self._from_origin.read(bytes.fromhex(id))
+        return kinds
 
     @contextlib.contextmanager
     def _quarantine(self, held: Iterable[str]) -> Iterator[Path]:

@@ -1,27 +1,21 @@
 """What approving a commit would bring into main. A batch costs two runs of git."""
 
-import asyncio
 from collections.abc import Collection, Mapping, Sequence
 
 from msgspec import Struct
 
-from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.base.errors import Conflict, TollgateError
 from tollgate.git.command import GitFailed, Run
-from tollgate.git.commits import without_fixup
 from tollgate.git.mirror.ancestry import Ancestry
-from tollgate.git.mirror.path_check import survey
 from tollgate.git.mirror.squash_history import Squashes
-from tollgate.git.objects import MOST_TEXT, Objects
+from tollgate.git.mirror.surveyor import Survey, Surveyor
 
 MOST_COVERED = 1000
 USUALLY_COVERED = 10
 # Of all those commits together, without their files. A squash has to copy their messages.
 MOST_MESSAGE_BYTES = 8 * 2**20
-# A change to more files and directories would hold up its batch.
-QUICKLY_SURVEYED = 5000
 # Each part is worked out without a pause for the event loop.
 MOST_AT_ONCE = 1000
-DESCRIBED_AT_ONCE = 20
 
 
 class CommitSpan(Struct, frozen=True):
@@ -35,11 +29,8 @@ class Inspected(Struct, frozen=True):
     commit: str
     # Newest first.
     covers: tuple[str, ...]
-    # None for a large change, which `survey_whole` has yet to check.
-    paths: tuple[str, ...] | None
-    author: str
-    title: str
-    # What `paths` are compared with.
+    survey: Survey
+    # What its paths are compared with.
     base: str
     forks: frozenset[str]
 
@@ -58,54 +49,74 @@ async def spans(
             # One long history may have crowded the others out.
             parts += part[: len(part) // 2], part[len(part) // 2 :]
         else:
-            order = {commit: place for place, commit in enumerate(graph)}
-            results |= {commit: _span(graph, order, commit, branch) for commit in part}
+            results |= _spans_in(graph, part, branch)
     if not all(isinstance(each, CommitSpan | Conflict) for each in results.values()):
         # Git passes over a commit of main that it can't read, and what lies behind it then seems new.
         await git("rev-list", "--quiet", main, "--")
     return results
 
 
-def _span(
-    graph: dict[str, list[str]], order: dict[str, int], commit: str, branch: str
-) -> CommitSpan | TollgateError:
-    inside, forks = _reach(graph, commit)
-    if not inside:
+def _spans_in(
+    graph: dict[str, list[str]], commits: Sequence[str], branch: str
+) -> dict[str, CommitSpan | TollgateError]:
+    """Parents come first, so that each change of a stack only adds its own commits to the one beneath."""
+    order, found = {commit: place for place, commit in enumerate(graph)}, dict[str, CommitSpan]()
+    for commit in sorted(commits, key=lambda each: -order.get(each, 0)):
+        own, below = list[str](), commit
+        while below not in found and len(graph.get(below, ())) == 1:
+            own.append(below)
+            below = graph[below][0]
+        if not (beneath := found.get(below)):
+            inside, forks = _reach(graph, below)
+            beneath = CommitSpan(tuple(sorted(inside, key=order.__getitem__)), frozenset(forks))
+        found[commit] = CommitSpan((*own, *beneath.covers), beneath.forks)
+    return {commit: _objection(commit, found[commit], branch) or found[commit] for commit in commits}
+
+
+def _objection(commit: str, span: CommitSpan, branch: str) -> TollgateError | None:
+    if not span.covers:
         return Conflict(f"commit {commit} is already in {branch}")
-    if len(inside) > MOST_COVERED:
+    if len(span.covers) > MOST_COVERED:
         return TollgateError(
             f"commit {commit} brings in over {MOST_COVERED} commits: squash them, or approve it in parts"
         )
-    if not forks:
+    if not span.forks:
         return TollgateError(f"commit {commit} has no history in common with {branch}")
-    return CommitSpan(tuple(sorted(inside, key=order.__getitem__)), frozenset(forks))
+    return None
 
 
 async def describe(
-    git: Run, squashes: Squashes, objects: Objects, found: Mapping[str, CommitSpan], main: str
+    git: Run,
+    squashes: Squashes,
+    surveyor: Surveyor,
+    found: Mapping[str, CommitSpan],
+    main: str,
+    earlier: Mapping[str, Inspected],
 ) -> dict[str, Inspected | TollgateError]:
+    """A survey depends on the commit and its base alone, so an `earlier` one on that base still holds."""
     results: dict[str, Inspected | TollgateError] = {}
-    sizes = await _sizes(git, {commit for span in found.values() for commit in span.covers})
-    for count, (commit, span) in enumerate(found.items(), 1):
-        if sum(map(sizes.__getitem__, span.covers)) > MOST_MESSAGE_BYTES:
+    bases: dict[str, str] = {}
+    for commit, span in found.items():
+        base, known = (await squashes.latest(span.forks, main))[0], earlier.get(commit)
+        if known and (known.base, known.covers) == (base, span.covers):
+            results[commit] = Inspected(commit, span.covers, known.survey, base, span.forks)
+        else:
+            bases[commit] = base
+    sizes = await _sizes(git, {each for commit in bases for each in found[commit].covers})
+    for commit in list(bases):
+        if sum(map(sizes.__getitem__, found[commit].covers)) > MOST_MESSAGE_BYTES:
+            del bases[commit]
             most = f"{MOST_MESSAGE_BYTES // 2**20} MiB"
             results[commit] = TollgateError(
                 f"commit {commit} brings in over {most} of messages and headers: shorten them"
             )
-            continue
-        base = (await squashes.latest(span.forks, main))[0]
-        try:
-            paths = await survey(objects, base, commit, QUICKLY_SURVEYED)
-        except Unavailable:
-            raise
-        except TollgateError as refusal:
-            results[commit] = refusal
-        else:
-            author = objects.author_of(commit)[:MOST_TEXT]
-            title = without_fixup(objects.title_of(commit))
-            results[commit] = Inspected(commit, span.covers, paths, author, title, base, span.forks)
-        if count % DESCRIBED_AT_ONCE == 0:
-            await asyncio.sleep(0)
+    for commit, survey in (await surveyor.quickly(bases)).items():
+        span = found[commit]
+        results[commit] = (
+            Inspected(commit, span.covers, survey, bases[commit], span.forks)
+            if isinstance(survey, Survey)
+            else survey
+        )
     return results
 
 

@@ -23,6 +23,7 @@ from tollgate.git.mirror.fetcher import Fetcher, Problems
 from tollgate.git.mirror.inspection import CommitSpan, Inspected, describe, spans
 from tollgate.git.mirror.maintenance import Maintenance
 from tollgate.git.mirror.remote import DURABLE_REFS, PACKING, Credentials, OriginDown, Remote
+from tollgate.git.mirror.surveyor import Surveyor
 
 # Of the gate of one branch. No branch's name has an @, so none of these is inside another branch's folder.
 FENCE = "refs/tollgate/branches/{}/@fence"
@@ -63,11 +64,14 @@ class Mirror:
         self.objects = maintenance.objects
         self.ancestry = Ancestry(self.git, self._require_graph)
         self.squashes = history.Squashes(self.ancestry, self.objects)
+        self.surveyor = Surveyor(maintenance)
         self._fetched, self._from_origin = maintenance.fetched, maintenance.from_origin
         self._remote = self.remote = Remote(repo, maintenance, credentials)
         self.pace, self.rehearse_push = self._remote.pace, self._remote.rehearse_push
+        self.peek_refs = self._remote.all_refs
         self._fetcher = Fetcher(self._remote, maintenance, self._check_after)
         self.next_unfetched, self.has_fetched = self._fetcher.next_unfetched, self._fetcher.has
+        self.unfetched = self._fetcher.lacks
         self._refs_lock = asyncio.Lock()
         # By ref: what the origin has taken from us, and only `work` has.
         self._pushed: dict[str, str] = {}
@@ -93,13 +97,18 @@ class Mirror:
 
     async def fetch(self, commits: Iterable[str]) -> Problems:
         """Brings in those that never came from the origin. Returns what is wrong with any others."""
-        commits = list(commits)
-        if self.branch in self._pushed and not all(map(self._from_origin.kind, commits)):
+        await self.start_fetching(commits := list(commits))
+        return await self._fetcher.fetch(commits)
+
+    async def start_fetching(self, commits: Sequence[str]) -> None:
+        """Many share one look into the mirror. A `fetch` of each then ends as soon as that one is here."""
+        if (missing := self._fetcher.unasked(commits)) and self.branch in self._pushed:
             # Or the origin would send back, with a commit on the new main, all that has just landed.
             async with self._refs_lock:
                 with contextlib.suppress(GitFailed):
                     await self._copy_landings()
-        return await self._fetcher.fetch(commits)
+            missing = self._fetcher.unasked(missing)
+        self._fetcher.start(missing)
 
     async def adopt(self, commit: str, main: Main) -> None:
         """Lets the gate's own child of `main` be approved. Its pin takes it to the origin."""
@@ -109,7 +118,8 @@ class Mirror:
 
     async def purged(self, commits: Iterable[str]) -> Problems:
         """Those that came from the origin once, and that it no longer has. The mirror drops nothing."""
-        known = [each for each in set(commits) - self._adopted if self._fetcher.has(each)]
+        asked = set(commits) - self._adopted
+        known = list(asked - self._fetcher.lacks(asked))
         return await self._fetcher.refused(known) if known else {}
 
     async def refresh(self, *, pins: bool = True, also: Sequence[str] = (), padded: bool = False) -> Main:
@@ -229,11 +239,13 @@ class Mirror:
         sound = [commit for commit in dict.fromkeys(commits) if commit not in problems]
         return {**problems, **await spans(self.git, self.ancestry, sound, main.history, self.repo.branch)}
 
-    async def inspect(self, commits: Sequence[str], main: Main) -> list[Inspected | TollgateError]:
-        """What approving each would bring in, or why it can't be approved."""
+    async def inspect(
+        self, commits: Sequence[str], main: Main, earlier: Mapping[str, Inspected] | None = None
+    ) -> list[Inspected | TollgateError]:
+        """What approving each would bring in, or why it can't be approved. `earlier` results spare work."""
         found = await self.spans(commits, main)
         sound = {commit: span for commit, span in found.items() if isinstance(span, CommitSpan)}
-        described = await describe(self.git, self.squashes, self.objects, sound, main.history)
+        described = await describe(self.git, self.squashes, self.surveyor, sound, main.history, earlier or {})
         return [
             each if isinstance(each := found[commit], TollgateError) else described[commit]
             for commit in commits

@@ -18,7 +18,7 @@ LONGEST_NAME = 255
 LONGEST_PATH = 4095
 
 
-async def survey(objects: Objects, base: str, commit: str, most: int) -> tuple[str, ...] | None:
+async def changed_paths(objects: Objects, base: str, commit: str, most: int) -> tuple[str, ...] | None:
     """The changed paths, or a sample of them. None if over `most` files and directories differ."""
     by_folder: dict[bytes, list[bytes]] = {}
     old, new = (bytes.fromhex(objects.tree_of(each)) for each in (base, commit))
@@ -34,14 +34,6 @@ async def survey(objects: Objects, base: str, commit: str, most: int) -> tuple[s
         if count % STRIDE == 0:
             await asyncio.sleep(0)
     return _sample(list(by_folder.values()))
-
-
-async def survey_whole(objects: Objects, base: str, commit: str) -> tuple[str, ...]:
-    if (paths := await survey(objects, base, commit, MOST_CHANGED)) is None:
-        raise TollgateError(
-            f"commit {commit} changes over {MOST_CHANGED:,} files and directories: approve it in parts"
-        )
-    return paths
 
 
 def _problem(objects: Objects, changed: Difference) -> str | None:

@@ -1,5 +1,6 @@
 """The git commands that talk to the origin, with the settings that the gate relies on."""
 
+import asyncio
 import re
 import shlex
 import sys
@@ -79,24 +80,22 @@ class Remote:
 
     async def tips(self, pattern: str) -> dict[str, str]:
         """By ref. Git also lists each branch whose name merely ends so."""
-        try:
-            listing = await self._talk(
-                self._maintenance.fetched, ("ls-remote", "--heads", _NAME, pattern), {}
-            )
-        except GitFailed as error:
-            raise OriginDown(f"can't read the origin: {error}") from None
-        rows = map(bytes.split, listing.splitlines())
-        return {name.decode(errors="replace"): commit.decode() for commit, name in rows}
+        return _by_ref(await self._list("--heads", _NAME, pattern))
+
+    async def all_refs(self) -> dict[str, str]:
+        """Those that a fetch is shown."""
+        return await asyncio.to_thread(_by_ref, await self._list("--refs", _NAME))
 
     async def head(self) -> tuple[str, str]:
-        try:
-            listing = await self._talk(
-                self._maintenance.fetched, ("ls-remote", "--symref", _NAME, "HEAD"), {}
-            )
-        except GitFailed as error:
-            raise OriginDown(f"can't read the origin: {error}") from None
+        listing = await self._list("--symref", _NAME, "HEAD")
         found = re.match(r"ref: (\S+)\tHEAD\n(\w+)\tHEAD", listing.decode(errors="replace"))
         return (found[1], found[2]) if found else ("", "")
+
+    async def _list(self, *arguments: str) -> bytes:
+        try:
+            return await self._talk(self._maintenance.fetched, ("ls-remote", *arguments), {})
+        except GitFailed as error:
+            raise OriginDown(f"can't read the origin: {error}") from None
 
     async def fetch(self, git_dir: Path, *arguments: str) -> None:
         options = ("--progress", "--no-tags", "--no-write-fetch-head", "--no-show-forced-updates")
@@ -156,3 +155,8 @@ class Remote:
             raise OriginDown(f"can't sign in to the origin: {error}") from None
         settings = {**_SETTINGS, f"remote.{_NAME}.url": access.url, **access.settings, **settings}
         return environment(settings, remote=True) | access.variables
+
+
+def _by_ref(listing: bytes) -> dict[str, str]:
+    rows = map(bytes.split, listing.splitlines())
+    return {name.decode(errors="replace"): commit.decode() for commit, name in rows}

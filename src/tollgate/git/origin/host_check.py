@@ -3,6 +3,7 @@
 import contextlib
 import re
 import secrets
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from tollgate.base.errors import Unavailable
@@ -10,13 +11,17 @@ from tollgate.git.commits import LandingStep
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.origin.landing_commits import write_landing
-from tollgate.git.origin.push import PushRefused, push
+from tollgate.git.origin.push import PushRefused, push, values_for_a_push
 from tollgate.git.origin.replicas import until_shown
 
 CHECK_TRIES = 3
+# So many add about half a second to each push. See journal/admission.md.
+MANY_REFS = 50_000
 _PROBE = "Tollgate's check of the host\n"
 _ABOUT_SIGNATURES = re.compile(r"(?i)\b(un)?(signed|verified)\b|signature")
 _FOLDER = "refs/tollgate/check/"
+# A hidden ref can't be pushed to.
+_PUSHED_TO = ("refs/heads", "refs/tags", "refs/tollgate")
 # One for each process, so that no more can stay behind, and no branch has its name.
 _KEY_CHECK_REF = f"{_FOLDER}{secrets.token_hex(8)}"
 
@@ -49,6 +54,22 @@ class HostCheck:
         finally:
             await self._push_probe(f":{name}")
         await self.check_landing()
+
+    async def advice_on_refs(self) -> list[str]:
+        """Each push lists the host's refs, and each acknowledgement waits for a push."""
+        folders, advice = defaultdict[str, list[str]](list), []
+        for ref in await self._mirror.peek_refs():
+            folders["/".join(ref.split("/")[:2])].append(ref)
+        for folder, refs in folders.items():
+            if len(refs) >= MANY_REFS and await values_for_a_push(self._mirror, refs[:1]):
+                remedy = (
+                    "delete those that are no longer needed"
+                    if folder in _PUSHED_TO
+                    else f"run `git config --add receive.hideRefs {folder}` in the host's repository, unless"
+                    " anyone pushes there"
+                )
+                advice.append(f"Its {len(refs):,} refs in {folder} slow every approval and landing: {remedy}")
+        return advice
 
     async def check_key(self) -> None:
         """Raises unless the host takes a push of several packets from here, and would take a landing."""

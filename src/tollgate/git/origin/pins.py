@@ -7,20 +7,23 @@ message lists its pins:
     …/@pins/group-…    tag [1, 2, … 11] ──> holder ──> commits of 1, 2, … 11
 
 A new holder costs the host a walk of the whole tree, and a new tag does not. So a pin starts in a ref of its
-own, small refs are gathered later, and dropping a pin replaces only its group's tag.
+own, small refs are gathered later, and dropping a pin replaces only its group's tag. A stack needs no
+holder, since its top holds the rest.
 """
 
 import hashlib
 import secrets
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import islice
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, Self
 
 import msgspec
 import structlog
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tollgate.core.model import Approval
+from tollgate.git.mirror.inspection import MOST_COVERED
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.runtime.turns import Turns
 
@@ -32,6 +35,8 @@ FEW = 12
 OWN_PUSH_FACTOR = 4
 SMALL_GROUP, LARGEST_GROUP = 64, 256
 MOST_EDITED = 250
+# A pin repeats up to so many commits of the one beneath it.
+LEAST_SHARED = 20
 _HOLDER = "Tollgate's hold on queued commits\n"
 # Git walks history newest first. Dated today, a holder would make each push read all its parents.
 LONG_AGO = 10**9
@@ -68,7 +73,42 @@ OtherKey = tuple[Approval, str, tuple[str, ...]]
 
 class _Message(Struct):
     pins: list[Pin]
-    version: Literal[2] = 2
+    # 3 if it has `beneath`, so that an older release does not read such pins as whole.
+    version: Literal[2, 3] = 2
+    # By a pin's place: that of an earlier pin, whose covers are the rest of its own. Git reads every tag at
+    # each fetch and push, and in full those of a stack of 1,000 would take 21 MB.
+    beneath: dict[int, int] | msgspec.UnsetType = msgspec.UNSET
+
+    @classmethod
+    def of(cls, pins: Iterable[Pin]) -> Self:
+        whole, short, places, beneath = list(pins), list[Pin](), dict[str, int](), dict[int, int]()
+        for place, pin in enumerate(whole):
+            covers = pin.approval.covers
+            cut = next((n for n, commit in enumerate(covers[:-LEAST_SHARED]) if commit in places), None)
+            if (
+                cut is not None
+                and len(covers) <= MOST_COVERED
+                and covers[cut:] == whole[places[covers[cut]]].approval.covers
+            ):
+                beneath[place], covers = places[covers[cut]], covers[:cut]
+            places[pin.approval.commit] = place
+            short.append(_covering(pin, covers))
+        return cls(short, 3, beneath) if beneath else cls(whole)
+
+    def whole_pins(self) -> list[Pin]:
+        pins = list(self.pins)
+        for place, below in sorted((self.beneath or {}).items()):
+            if not 0 <= below < place < len(pins):
+                raise msgspec.ValidationError(f"pin {place} can't rest on pin {below}")
+            covers = pins[place].approval.covers + pins[below].approval.covers
+            if len(covers) > MOST_COVERED:
+                raise msgspec.ValidationError(f"pin {place} covers over {MOST_COVERED} commits")
+            pins[place] = _covering(pins[place], covers)
+        return pins
+
+
+def _covering(pin: Pin, covers: tuple[str, ...]) -> Pin:
+    return replace(pin, approval=replace(pin.approval, covers=covers))
 
 
 class Group(NamedTuple):
@@ -109,7 +149,7 @@ class Pins:
             await turns.take()
             ref = name.decode(errors="replace").strip()
             try:
-                pins = msgspec.json.decode(message if commit else b"", type=_Message).pins
+                pins = msgspec.json.decode(message if commit else b"", type=_Message).whole_pins()
             except (msgspec.DecodeError, UnicodeDecodeError) as error:
                 log.warning("ignoring a ref that is not a pin", ref=ref, error=str(error))
             else:
@@ -117,9 +157,12 @@ class Pins:
         return groups
 
     def adding(self, pins: Sequence[Pin]) -> Edits:
-        if len(pins) > FEW:
+        if len(pins) <= FEW:
+            return {self._folder + pin.name: Group(pin.approval.commit, {pin.name: pin}) for pin in pins}
+        stacks = [(top, part) for top, members in _by_top(pins).items() for part in _in_groups(members)]
+        if len(stacks) > FEW:
             return dict(self._grouped(pins))
-        return {self._folder + pin.name: Group(pin.approval.commit, {pin.name: pin}) for pin in pins}
+        return {self._new_ref(): Group(top, _by_name(members)) for top, members in stacks}
 
     def dropping(self, names: Collection[str], *, with_landing: bool) -> Edits:
         """Also gathers the small refs, if there are many."""
@@ -147,15 +190,32 @@ class Pins:
         self.groups = {ref: group for ref, group in {**self.groups, **edits}.items() if group}
 
     def _grouped(self, pins: Sequence[Pin]) -> Iterator[tuple[str, Group]]:
-        for first in range(0, len(pins), LARGEST_GROUP):
-            members = pins[first : first + LARGEST_GROUP]
+        for members in _in_groups(pins):
             commits = [pin.approval.commit for pin in members]
             holder = self._mirror.objects.write_commit(None, commits, _HOLDER, at=LONG_AGO)
-            yield f"{self._folder}group-{secrets.token_hex(8)}", Group(holder, _by_name(members))
+            yield self._new_ref(), Group(holder, _by_name(members))
+
+    def _new_ref(self) -> str:
+        return f"{self._folder}group-{secrets.token_hex(8)}"
 
     def _write_tag(self, ref: str, group: Group) -> str:
-        message = msgspec.json.encode(_Message(list(group.pins.values()))).decode()
+        message = msgspec.json.encode(_Message.of(group.pins.values())).decode()
         return self._mirror.objects.write_tag(ref.removeprefix("refs/"), group.commit, message)
+
+
+def _in_groups(pins: Sequence[Pin]) -> Iterator[Sequence[Pin]]:
+    return (pins[first : first + LARGEST_GROUP] for first in range(0, len(pins), LARGEST_GROUP))
+
+
+def _by_top(pins: Sequence[Pin]) -> dict[str, list[Pin]]:
+    """Each pin under the commit of one that covers it, or else under its own."""
+    tops, stacks = dict[str, str](), dict[str, list[Pin]]()
+    for approval in sorted((pin.approval for pin in pins), key=lambda each: -len(each.covers)):
+        if approval.commit not in tops:
+            tops |= dict.fromkeys((approval.commit, *approval.covers), approval.commit)
+    for pin in pins:
+        stacks.setdefault(tops[pin.approval.commit], []).append(pin)
+    return stacks
 
 
 def _by_name(pins: Iterable[Pin]) -> dict[str, Pin]:
