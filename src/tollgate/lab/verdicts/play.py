@@ -1,7 +1,7 @@
 """Takes one good change from its first failure to its end, through the production `Gate`.
 
-Workers are always free, and merges and pushes take no time. Shard 0 holds the test, and shard 1 stands for
-the slowest of three others.
+Builds wait only for each other, and merges and pushes take no time. Shard 0 holds the test, and shard 1
+stands for the slowest of three others.
 """
 
 import heapq
@@ -13,7 +13,7 @@ from random import Random
 
 import msgspec
 
-from tollgate.base.config import Config, Job, Repo
+from tollgate.base.config import Config, Job, Queue, Repo
 from tollgate.core import records as r
 from tollgate.core.effects import Assemble, Dispatch, Effect, Push, ReadMain
 from tollgate.core.gate import Gate
@@ -35,7 +35,10 @@ from tollgate.lab.verdicts.runs import (
 )
 from tollgate.lab.verdicts.worlds import Setting, World
 
-SHARDS, MACHINES, TEST = 2, 8, "test_it"
+SHARDS, MACHINES = 2, 8
+# By shard.
+TESTS = TEST, _ = "test_it", "test_other"
+DAY = 86_400
 # So many changes wait in a busy queue that the gate hurries.
 BUSY_QUEUE, QUIET_QUEUE = 20, 3
 # The gate's steps slow down as one tree's builds pile up.
@@ -47,7 +50,7 @@ _decoder = msgspec.msgpack.Decoder(State)
 @cache
 def _config(setting: Setting) -> Config:
     job = Job(command="test", shards=SHARDS, runs_all_tests=setting.declared)
-    return Config(repo=Repo(url="model"), jobs=(job,))
+    return Config(repo=Repo(url="model"), jobs=(job,), queue=Queue(confirm_first=setting.confirm_first))
 
 
 @cache
@@ -79,6 +82,9 @@ class Play:
         self._order = itertools.count()
         self._has_news, self._wake_at = True, math.inf
         self._ending: Ending | None = None
+        self._given_up_at = GIVEN_UP_AT
+        # By build that is ready to start: its patience.
+        self._waiting: dict[int, int] = {}
         # For the sick machine: the start and tree of the last build that began alone, and its lot.
         self._unpaired: tuple[tuple[float, int], float | None] | None = None
         self._make_policy: MakePolicy = Idle
@@ -86,16 +92,32 @@ class Play:
 
     def run(self) -> Ending:
         self._begin()
+        return self._play_on()
+
+    @property
+    def has_failed(self) -> bool:
+        return self.state.changes[self._suspect].state == "failed"
+
+    def is_overturned_later(self) -> bool:
+        """Plays the rebuilds that follow a confirmed verdict."""
+        self._ending, self._given_up_at = None, self.now + 2 * DAY
+        return self._play_on() == "returned"
+
+    def _play_on(self) -> Ending:
         while not self._ending:
             if self.state.next_build > MOST_BUILDS:
                 return "undecided"
             if self._has_news:
                 self._step()
-            elif (at := self._events[0][0] if self._events else math.inf) <= min(self._wake_at, GIVEN_UP_AT):
+            elif self._waiting and self._start_next():
+                self._has_news = True
+            elif (at := self._events[0][0] if self._events else math.inf) <= min(
+                self._wake_at, self._given_up_at
+            ):
                 self.now = at
                 while self._events and self._events[0][0] == at:
                     heapq.heappop(self._events)[2]()
-            elif self._wake_at <= GIVEN_UP_AT:
+            elif self._wake_at <= self._given_up_at:
                 self.now, self._has_news = self._wake_at, True
             else:
                 return "undecided"
@@ -126,8 +148,12 @@ class Play:
             raise ready.policy_error
         self._has_news, self._wake_at = False, ready.wake_at or math.inf
         self._carry_out(ready.records, ready.effects)
-        if self.state.changes[self._suspect].state == "failed":
-            self._ending = "failed"
+        change, appeal = self.state.changes[self._suspect], self.state.appeals.get(self._suspect)
+        if change.confirmation == "overturned" or (appeal and appeal.is_won):
+            self._ending = "returned"
+        elif self.has_failed:
+            is_playing_on = appeal and self._given_up_at != GIVEN_UP_AT
+            self._ending = None if change.confirmation == "pending" or is_playing_on else "failed"
         elif (head := self.state.front) and head.change == self._suspect and self.state.passed(head):
             self._ending = "cleared"
 
@@ -142,7 +168,7 @@ class Play:
             case Assemble():
                 self._assemble(state.candidates[effect.candidate])
             case Dispatch():
-                self._start(state.builds[effect.build], effect.patience)
+                self._waiting[effect.build] = effect.patience
             case Push():
                 gate.landed(self.now, ["main with the change ahead"])
             case ReadMain():
@@ -154,8 +180,10 @@ class Play:
     def _assemble(self, candidate: Candidate) -> str:
         """A tree's name is a number with one bit for each change."""
         if not candidate.tree:
+            # Nothing lands after the verdict, so main is still the one that a probe is on.
             ahead = int(self._assemble(self.state.candidates[candidate.parent or 0]))
-            self._gate.assembled(self.now, candidate.id, str(ahead | 1 << (candidate.change or 0)))
+            own = 0 if candidate.probe and candidate.probe.is_bare else 1 << (candidate.change or 0)
+            self._gate.assembled(self.now, candidate.id, str(ahead | own))
         return candidate.tree or ""
 
     def _holds(self, build: Build, change: int) -> bool:
@@ -206,14 +234,31 @@ class Play:
         seats = [Seat(f"w{shard}", f"m{build.id % MACHINES}") for shard in build.shard_numbers]
         self._gate.build_started(self.now, build.id, seats)
 
+    def _start_next(self) -> bool:
+        """As many as there is room for, the most urgent first. Returns whether any did start."""
+        builds = self.state.builds
+        self._waiting = {id: each for id, each in self._waiting.items() if builds[id].state == "waiting"}
+        room = self._setting.capacity - sum(each.state == "running" for each in self.state.live())
+        starting = sorted(self._waiting, key=lambda id: (builds[id].priority, id))[:room]
+        for id in starting:
+            self._start(builds[id], self._waiting.pop(id))
+        return bool(starting)
+
     def _start(self, build: Build, patience: int) -> None:
-        if build.state != "waiting":
-            return
         self._seat(build)
         world, now, is_first = self._world, self.now, build is self._first
-        tree: Tree = "with" if self._holds(build, self._suspect) else "without"
+        is_behind = build.kind == "chain" and not self._holds(build, self._suspect)
+        tree: Tree = "other" if is_behind else "with" if self._holds(build, self._suspect) else "without"
         course = self._runs.first if is_first else self._runs.course(tree)
-        if 1 in build.shard_numbers:
+        flakes = (
+            world.flaked_first
+            if is_first
+            else world.other_flakes and self._random.random() < world.other_flakes
+        )
+        if 1 in build.shard_numbers and flakes:
+            share = 1 if world.goes_on else self._random.random()
+            self._at(now + share * course.rest_ends, partial(self._end, build, 1, "failed"))
+        elif 1 in build.shard_numbers:
             self._at(now + course.rest_ends, partial(self._end, build, 1, "passed"))
         if world.quiet and tree == "with":
             self._at(now + SILENT_AFTER, partial(self._go_silent, build))
@@ -263,7 +308,7 @@ class Play:
             tree=self.state.candidates[build.candidate].tree or "",
             outcome=outcome,
             seconds=seconds or self.now - (build.started_at or 0),
-            test=TEST if outcome == "failed" and self._world.named else None,
+            test=TESTS[shard] if outcome == "failed" and self._world.named else None,
             silence=None if outcome == "failed" else silence,
         )
         self._gate.shard_ended(self.now, build.id, result)

@@ -60,6 +60,7 @@ def play(world: World, setting: Setting, seed: int, method: Method) -> tuple[End
 
 
 def count(world: World, setting: Setting, seeds: range, method: Method) -> Tally:
+    """Of the verdicts that the full proof bears out, whether it comes first or follows."""
     endings = [play(world, setting, seed, method) for seed in seeds]
     wrong = [weight for ending, weight in endings if ending == "failed"]
     undecided = sum(ending == "undecided" for ending, _ in endings)

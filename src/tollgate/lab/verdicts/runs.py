@@ -23,7 +23,8 @@ USUAL_SILENCE = 2 * MINUTE
 TILTS = ((1.0, 1.0), (0.55, 0.6), (0.3, 0.4), (0.1, 0.6))
 
 Tree = Literal["with", "without", "other"]
-Ending = Literal["failed", "cleared", "undecided"]
+# failed: by the full proof. returned: it failed before its proof, which then cleared it.
+Ending = Literal["failed", "returned", "cleared", "undecided"]
 
 
 class Course(NamedTuple):
@@ -59,7 +60,7 @@ class Runs:
         # From the first failure until the change ahead has ended.
         self.wait_for_prefix = random.uniform(0, 2 * RUN) if world.has_change_ahead else 0
         origin = START + (0 if world.quiet else self.first.exposed)
-        length = self._log_uniform(5, 240 * MINUTE)
+        length = self._outage_length()
         offset = random.uniform(-30, 120) * MINUTE if world.cause == "any" else -random.random() * length
         self._outages = [(origin + offset, origin + offset + length)]
         if world.cause == "two":
@@ -68,6 +69,13 @@ class Runs:
         self._period = self._log_uniform(10, 60 * MINUTE)
         self._spell = random.uniform(0.1, 0.9) * self._period
         self._spell_began = origin - random.random() * self._spell
+
+    def _outage_length(self) -> float:
+        if not (span := self._world.outage_minutes):
+            return self._log_uniform(5, 240 * MINUTE)
+        # A long outage strikes more builds, so it is the likelier to be the one that struck this one.
+        power = 2 if self._world.cause == "one" else 1
+        return MINUTE * math.pow(self._random.uniform(span[0] ** power, span[1] ** power), 1 / power)
 
     def _log_uniform(self, least: float, most: float) -> float:
         return least * math.pow(most / least, self._random.random())
@@ -85,7 +93,8 @@ class Runs:
         exposed = delay + share * (length - saved)
         longer = 0 if world.catches_up else delay - saved
         ends = max(length + longer, exposed)
-        return Course(exposed, exposed if world.exposure == "test" else ends, ends, rest + longer)
+        shows_at_once = world.exposure == "test" and not world.goes_on
+        return Course(exposed, exposed if shows_at_once else ends, ends, rest + longer)
 
     def _delay(self, tree: Tree) -> float:
         world = self._world

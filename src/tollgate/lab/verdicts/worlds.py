@@ -26,6 +26,13 @@ class World:
     # Some runs straggle, and a test's place in its run varies by a fifth.
     uneven: bool = False
     shuffled: bool = False
+    # The job goes on after a failure, so its result comes only at the end of its run.
+    goes_on: bool = False
+    # The first build fails by a flake of another test, and so does this share of the others.
+    flaked_first: bool = False
+    other_flakes: float = 0.0
+    # An outage's length is even between these. Otherwise its logarithm is, from 5 s to 4 hours.
+    outage_minutes: tuple[float, float] | None = None
     # Minutes that a tree spends first, as on compiling. Its run is so much longer, unless it `catches_up`.
     with_delay: float = 0.0
     without_delay: float = 0.0
@@ -60,6 +67,7 @@ class Setting:
     declared: bool = False
     # A busy queue runs three copies of a control, and a quiet one runs one.
     busy: bool = True
+    confirm_first: bool = False
 
 
 _SMALL = LADDERS_FROM - 1
