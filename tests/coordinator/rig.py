@@ -206,6 +206,10 @@ class Farm:
     # The same for the rebuilds of failed trees alone. Once the farm is mended, every tree passes.
     holds_rebuilds: bool = False
     is_mended: bool = False
+    # If it is set, only so many more builds end that run as main's do. Three meet only the short rule.
+    controls_left: int | None = None
+    # These builds fail in any case.
+    struck: set[int] = field(default_factory=set)
     # Each is asked of one build: whether it fails for no reason, and whether it runs a little longer.
     flakes: Callable[[], bool] = bool
     lingers: Callable[[], bool] = bool
@@ -262,11 +266,20 @@ class FakePool:
         build = self._listener._engine.state.builds.get(id)
         return bool(build and build.purpose == "rebuild")
 
+    def _is_one_too_many(self, id: int) -> bool:
+        left = self._farm.controls_left
+        if left is None or self._listener._engine.state.builds[id].job_kind != "main":
+            return False
+        self._farm.controls_left = max(0, left - 1)
+        return not left
+
     def _report(self, build: int, tree: str, passes: bool) -> None:
         farm, seat = self._farm, Seat(f"worker-{build}", f"machine-{build % 4}")
-        outcome = "passed" if passes or farm.is_mended else "failed"
+        outcome = "passed" if (passes or farm.is_mended) and build not in farm.struck else "failed"
         is_held = farm.held or (farm.holds_rebuilds and self._is_rebuild(build))
-        if self._listener.build_started(build, [seat]) and not (is_held or farm.lingers()):
+        if self._listener.build_started(build, [seat]) and not (
+            is_held or farm.lingers() or self._is_one_too_many(build)
+        ):
             result = ShardResult(shard=0, worker=seat.worker, tree=tree, outcome=outcome, seconds=1)
             self._listener.shard_ended(build, result)
 
