@@ -76,6 +76,9 @@ def per_change(settings: list[Setting], seeds: range, job: str | None, named: bo
 @click.option("--queue", type=click.Choice(["busy", "quiet"]), default="busy")
 @click.option("--pool", "pools", type=int, multiple=True, default=POOLS, help="Per change: builds at once.")
 @click.option("--job", type=click.Choice(list(JOBS)), help="Per change: only this kind.  [default: a mix]")
+@click.option(
+    "--others", default=4.0, help="Per change: other suspects' controls a run, in a pool of 40 or more."
+)
 @click.option("--order", "orders", type=click.Choice(["default", "confirm_first"]), multiple=True)
 @click.option(
     "--suspects", type=click.IntRange(min=3), help="For each cell.  [default: 12,000, or 150,000 for a world]"
@@ -86,12 +89,29 @@ def per_change(settings: list[Setting], seeds: range, job: str | None, named: bo
 @click.option("--method", type=click.Choice(get_args(Method)), default="gate", help="See `Method`.")
 @click.option("--jobs", default=7)
 def main(
-    groups, worlds, rules, queue, pools, job, orders, suspects, seconds, named, first_seed, method, jobs
+    groups,
+    worlds,
+    rules,
+    queue,
+    pools,
+    job,
+    others,
+    orders,
+    suspects,
+    seconds,
+    named,
+    first_seed,
+    method,
+    jobs,
 ) -> None:
     is_busy = queue == "busy"
     if not (groups or worlds):
         firsts = [order == "confirm_first" for order in orders] or [False, True]
-        settings = [Setting(size, busy=is_busy, confirm_first=first) for size in pools for first in firsts]
+        settings = [
+            Setting(size, busy=is_busy, confirm_first=first, other_controls=others * min(1, size / 40))
+            for size in pools
+            for first in firsts
+        ]
         per_change(settings, range(first_seed, first_seed + (suspects or 12_000)), job, named, jobs)
         return
     chosen = {

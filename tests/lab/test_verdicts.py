@@ -1,14 +1,16 @@
 """The model of wrong verdicts, and through it the production rule. Every sample is seeded."""
 
+from collections import Counter
 from dataclasses import replace
 from random import Random
 from statistics import fmean
 
 import pytest
 
+from tollgate.lab.verdicts.daily import SUSPECTS, Day, play_day
 from tollgate.lab.verdicts.rates import Tally, count, play
 from tollgate.lab.verdicts.runs import Runs
-from tollgate.lab.verdicts.worlds import RULES, WORLDS, World
+from tollgate.lab.verdicts.worlds import AIMED, RULES, WORLDS, World
 
 SMALL, DEFAULT, DECLARED = RULES.values()
 
@@ -81,6 +83,26 @@ def test_a_scout_that_lacked_a_change_and_one_outage_fail_nobody():
         count(WORLDS["needs a change ahead, one outage, 10 min slower"], DEFAULT, range(150), "gate").wrong
         == 0
     )
+
+
+@pytest.mark.parametrize("confirm_first", [False, True])
+def test_an_aimed_outage_meets_the_short_rule_and_leaves_nobody_failed(confirm_first):
+    setting = replace(DEFAULT, confirm_first=confirm_first)
+    endings = {play(AIMED, setting, seed, "plain")[0] for seed in range(30)}
+    assert endings - {"cleared"} == (set() if confirm_first else {"returned"})
+
+
+@pytest.mark.parametrize("capacity", [2, 4, 300])
+@pytest.mark.parametrize("kind", SUSPECTS)
+def test_a_day_with_an_outage_leaves_nobody_failed_or_waiting(kind, capacity):
+    day = play_day(kind, replace(DEFAULT, capacity=capacity, other_controls=capacity / 75), range(80))
+    assert {figure for _, figure in day.found} <= {"first"}
+
+
+def test_each_kind_of_suspect_counts_for_its_share_of_changes():
+    day = Day(Counter(struck=1000, near=100), Counter({("struck", "first"): 1, ("near", "first"): 1}))
+    rate, bound = day.per_million("first")
+    assert rate == pytest.approx(48.7 + 52.1, abs=0.1) and bound > 4 * rate
 
 
 def test_a_flapping_service_does_not_keep_a_good_change_from_passing():

@@ -56,6 +56,8 @@ class Runs:
         self._odds = dict.fromkeys(TILTS if tilted and self.is_by_chance else TILTS[:1], 1.0)
         self._tilt = random.choice(list(self._odds))
         self._share = max(random.betavariate(0.7, 0.9), 0.02)
+        if world.cause == "aimed":
+            self._share = 0.1
         self.first = self.course("with")
         # From the first failure until the change ahead has ended.
         self.wait_for_prefix = random.uniform(0, 2 * RUN) if world.has_change_ahead else 0
@@ -63,6 +65,10 @@ class Runs:
         length = self._outage_length()
         offset = random.uniform(-30, 120) * MINUTE if world.cause == "any" else -random.random() * length
         self._outages = [(origin + offset, origin + offset + length)]
+        if world.cause == "aimed":
+            self._outages = [
+                (START + self.first.rest_ends + 2 * MINUTE, START + self.first.rest_ends + 6 * MINUTE)
+            ]
         if world.cause == "two":
             again = self._outages[0][1] + random.uniform(0, 120 * MINUTE)
             self._outages.append((again, again + self._log_uniform(5, 240 * MINUTE)))

@@ -5,8 +5,9 @@ from typing import Any, Literal
 
 from tollgate.core.rules import LADDERS_FROM
 
-# "one" outage has failed the first build, and "any" comes at any time near it.
-Cause = Literal["one", "any", "two", "flapping", "flake", "sick"]
+# "one" outage has failed the first build, and "any" comes at any time near it. An "aimed" one is short, and
+# comes just when the next builds reach the test.
+Cause = Literal["one", "any", "aimed", "two", "flapping", "flake", "sick"]
 # Why the first build failed, if it was for real. Only a scout holds such a tree, and the exact one is good.
 #   another: it also held a broken change from further back.
 #   partner: the suspect fails with a change ahead, which is then withdrawn.
@@ -68,6 +69,8 @@ class Setting:
     # A busy queue runs three copies of a control, and a quiet one runs one.
     busy: bool = True
     confirm_first: bool = False
+    # How many controls of other suspects begin in each run, from the first build on.
+    other_controls: float = 0.0
 
 
 _SMALL = LADDERS_FROM - 1
@@ -181,6 +184,10 @@ TRAPS = {
 } | {
     f"{twist}: {name}": replace(FAILURES[name], **how) for twist, how in _TWISTS.items() for name in _TWISTED
 }
+
+# It is the worst case for the short rule.
+AIMED = World("aimed", flaked_first=True, goes_on=True, without_delay=10, catches_up=True)
+TRAPS["a flake, then an aimed outage of 4 min"] = AIMED
 
 GROUPS = {"failures": FAILURES, "hangs": HANGS, "traps": TRAPS}
 WORLDS = FAILURES | HANGS | TRAPS
