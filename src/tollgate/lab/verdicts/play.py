@@ -204,14 +204,19 @@ class Play:
         self._first = planner.start(self._tree(*changes), "scout" if story else "chain", 0, "the first")
         copies = 3 if self._setting.busy else 1
         self._make_policy = partial(Accuser, first=self._first, change=self._suspect, copies=copies)
-        self._await_other_control()
+        if self._setting.other_controls:
+            # The gate keeps controls only for a change that has failed.
+            other = planner.start(self._tree(self.state.queue[-1]), "chain", 2, "it is broken")
+            self._seat(other)
+            self._end(other, 1, "failed", seconds=USUAL)
+            self._await_other_control()
         if self._world.has_change_ahead:
             shown = START + self._runs.first.shown + SILENT_AFTER * bool(self._world.hang)
             self._at(shown + self._runs.wait_for_prefix, self._settle_change_ahead)
 
     def _await_other_control(self) -> None:
-        if rate := self._setting.other_controls:
-            self._at(self.now + self._random.expovariate(rate / USUAL), self._start_other_control)
+        wait = self._random.expovariate(self._setting.other_controls / USUAL)
+        self._at(self.now + wait, self._start_other_control)
 
     def _start_other_control(self) -> None:
         if not self.has_failed:
