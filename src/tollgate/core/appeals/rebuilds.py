@@ -90,7 +90,7 @@ class Rebuilds:
             # A pool with room for one build has no reserve.
             reserve = min(int(self._reserve * workers), max(0, workers - self._shards))
             self._start_some(free_workers - reserve, is_cramped=is_cramped)
-        return self._next_moment(crowded_at if self._live else math.inf)
+        return self._next_moment(crowded_at if self._live and crowded_at > now else math.inf)
 
     def give_up(self, id: int, why: str) -> None:
         """No build can overturn or confirm that verdict any more. A pending one is not left to stand."""
