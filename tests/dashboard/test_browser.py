@@ -223,21 +223,6 @@ def test_a_change_that_fails_beside_a_landed_one_is_told_which_and_is_no_flake(g
     gate.check_promises()
 
 
-def test_the_builds_of_a_ladder_are_listed_apart_and_called_failed(gate, page):
-    gate.job = "if [ -e broken ]; then echo FAILED test_one; sleep 1; exit 1; fi"
-    settings = "[[jobs]]\ntest_pattern = '^FAILED (?P<test>.+)'\n"
-    api = gate.up("--workers", 100, "--nodes-per-process", 25, "--workers-per-machine", 25, settings=settings)
-    broken = api.approve(gate.project.branch("broken"))
-    assert api.endings(broken) == ["failed"]
-    page.goto(f"{api.urls[0]}/#/changes/{broken}?token={viewer_token(gate)}")
-    expect(page.locator(".ladder tbody tr", has_text="test_one").nth(11)).to_contain_text("failed")
-    expect(page.locator(".builds")).not_to_contain_text("It shows whether")
-    page.locator(".ladder a").first.click()
-    expect(page.locator(".build")).to_contain_text("ladder")
-    assert re.search(r"ladder .*\n *failed test_one +builds \d+, ", gate.cli("show", broken).stdout)
-    assert gate.json("flakes") == []
-
-
 def test_a_build_on_a_teams_own_ci_links_to_its_checks(gate, page, tmp_path):
     (settings := tmp_path / "ci.toml").write_text('[ci]\nchecks = ["<b>test", "lint"]\nmax_builds = 1')
     gate.cli("up", "--config", settings, "--repo", gate.project.origin)

@@ -2,7 +2,6 @@
 
 import contextlib
 import time
-from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -111,10 +110,7 @@ async def show(gate: Gate, change: int) -> None:
     if builds:
         click.echo()
         heads = ["build", "kind", "state", "took", "built on", "started because", "outcome"]
-        print_table(heads, [_build_row(build, view) for build in builds if not _is_rung(build, view)])
-    if rungs := [build for build in builds if _is_rung(build, view)]:
-        click.echo("\nIts ladder built it over and over, to rule out flakes and outages:")
-        print_table([], _ladder_rows(rungs))
+        print_table(heads, [_build_row(build, view) for build in builds])
     for build in builds:
         if build["id"] == view["build"]:
             _print_decider(build)
@@ -230,19 +226,6 @@ def _build_row(build: Mapping[str, Any], change: Mapping[str, Any]) -> list[obje
     if build["state"] == "failed" and not change["suspect"] and change["state"] in ("queued", "merged"):
         result = ": ".join(filter(None, ["not held against this change", failed_tests(build)]))
     return [build["id"], kind, build["state"], took, prefix(build), build["why"], result]
-
-
-def _is_rung(build: Mapping[str, Any], change: Mapping[str, Any]) -> bool:
-    return build.get("purpose") == "ladder" and build["id"] != change["build"]
-
-
-def _ladder_rows(builds: Sequence[Mapping[str, Any]]) -> list[tuple[str, str]]:
-    """One for each outcome. Such a build is stopped as soon as it names the test, and has then failed."""
-    ids = defaultdict(list)
-    for build in builds:
-        tests = failed_tests(build)
-        ids[f"failed {tests}" if tests else build["state"]].append(build["id"])
-    return [(what, f"{'builds' if len(each) > 1 else 'build'} {few(each)}") for what, each in ids.items()]
 
 
 def _print_decider(build: Mapping[str, Any]) -> None:

@@ -2,7 +2,7 @@
 
 import { actionButton } from "./actions.js";
 import { get, now } from "./api.js";
-import { buildPanel, failedTests, isProbe, isRebuild, isRung, kindOf, runTime } from "./build.js";
+import { buildPanel, failedTests, isProbe, isRebuild, kindOf, runTime } from "./build.js";
 import { h, patch } from "./dom.js";
 import { ago, count, duration, expected, moment, percent, plural } from "./format.js";
 import { GATE_FLAG } from "./gates.js";
@@ -31,13 +31,12 @@ export function changePage(id) {
     const stage = change.may_return ? "may return" : change.state;
     if (stage !== allowed.state) await Promise.race([askAllowed(stage), new Promise((done) => setTimeout(done, ACTIONS_MS))]);
     const wanted = [Number(parameters.get("build")), change.build, change.current_build];
-    const rungs = builds.filter((build) => isRung(build) && build.id !== change.build);
-    const [probes, own] = [builds.filter(isProbe), builds.filter((build) => !isProbe(build) && !isRebuild(build) && !rungs.includes(build))];
+    const [probes, own] = [builds.filter(isProbe), builds.filter((build) => !isProbe(build) && !isRebuild(build))];
     const shown = wanted.map((each) => builds.find((build) => build.id === each)).find(Boolean) ?? builds.at(-1);
     return () => {
       document.title = `Change ${change.id}: ${titleOf(change)} · Tollgate`;
       patch(top, summary(change, causes, holdUp, status, later ? [] : allowed.actions, later), history(change, own, shown));
-      patch(bottom, ladder(change, rungs, shown), search(change, probes, shown), appeal(change, builds.filter(isRebuild), shown));
+      patch(bottom, search(change, probes, shown), appeal(change, builds.filter(isRebuild), shown));
       panel.show(shown, parameters.get("shard"), shown && excused(change, shown));
     };
   }
@@ -111,16 +110,6 @@ function summary(change, causes, holdUp, status, actions, later) {
     }),
     actions.length > 0 && h("div.actions", {}, actions.map((action) => actionButton(action, change.id, titleOf(change)))),
   );
-}
-
-// Such a build is stopped as soon as it names the test, and has then failed.
-function ladder(change, builds, shown) {
-  const rows = builds.map((build) => {
-    const [link, tests] = [h("a", { href: changeUrl(change.id, { build: build.id }) }, build.id), failedTests(build).join(", ")];
-    return row([link, pill(tests ? "failed" : build.state), runTime(build), tests || build.note], { "aria-current": build === shown && "true" });
-  });
-  const about = h("p.dim.about", {}, "A suspect is built over and over, to rule out flakes and outages.");
-  return builds.length > 0 && card("ladder", "Ladder", plural(builds.length, "build"), about, table(["Build", "State", "Ran", "Note"], rows));
 }
 
 const probeRow = (change, build, shown, words) =>
