@@ -246,6 +246,7 @@ def test_unsteady_changes():
 
 def test_wrong_verdicts():
     assert run("wrong_verdicts", "--worlds=^flapping$", "--suspects=3", "--jobs=1").count("/3") == 3
+    assert run("wrong_verdicts", "--pool=40", "--suspects=3", "--jobs=1").count("/3 + ") == 8
 
 
 def test_signing():
