@@ -34,7 +34,7 @@ A socket that was made, or made anew, during a job was lost to it, and a suite t
 | **Mount the new socket into the running sandbox** | Chosen. `open_tree` and `move_mount` do that for an ordinary account too. |
 
 Each worker process reads the kernel's list of sockets four times a second while it has a job. That took 2 ms with 1,100 sockets, and the search for files, which follows only a change, 23 ms.
-A new socket is judged by working out the mounts that the job would get now. So an ssh agent that starts meanwhile stays hidden, by the same code as at the start. A socket that the job has bound at that path stays.
+A new socket is judged by working out the mounts that the job would get now. So an ssh agent that starts meanwhile stays hidden, by the same code as at the start. That runs in a thread, and takes at most a twentieth of a core for each job. A socket that the job has bound at that path stays.
 
 ### One mount for the home and the checkout
 

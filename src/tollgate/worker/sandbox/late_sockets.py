@@ -22,6 +22,8 @@ from tollgate.worker.sandbox.services import socket_files, socket_files_stamp
 Found = dict[Path, tuple[int, int, int]]
 # A server may link its socket into place a moment after it has begun to listen.
 SEARCHES_PER_CHANGE = 3
+# What one job's looks may cost, on a machine that makes sockets all the time.
+MOST_OF_A_CORE = 0.05
 
 
 def identified(paths: Iterable[Path]) -> Found:
@@ -62,14 +64,21 @@ class LateSockets:
         self._known, self._mounts, self._anew = first, mounts, anew
 
     async def keep_passing_on(self, graft: Callable[[Graft], None]) -> None:
+        rest_seconds = LOOK_SECONDS
         while True:
-            await asyncio.sleep(LOOK_SECONDS)
+            await asyncio.sleep(rest_seconds)
             # The next look tries again. Meanwhile nothing new is shown.
             with contextlib.suppress(OSError, MachineFault):
-                present = await asyncio.to_thread(_survey.present)
-                for each in self._grafts({path for path, _ in present.items() - self._known.items()}):
+                grafts, cpu_seconds = await asyncio.to_thread(self._look)
+                for each in grafts:
                     graft(each)
-                self._known |= present
+                rest_seconds = max(LOOK_SECONDS, cpu_seconds / MOST_OF_A_CORE)
+
+    def _look(self) -> tuple[list[Graft], float]:
+        began, present = time.thread_time(), _survey.present()
+        grafts = self._grafts({path for path, _ in present.items() - self._known.items()})
+        self._known |= present
+        return grafts, time.thread_time() - began
 
     def _grafts(self, new: set[Path]) -> list[Graft]:
         if not new:
