@@ -16,6 +16,8 @@ FAILS_LATE = 0.8
 COPIES_SHARE = 0.5
 # In places for each build that the pool can run.
 LONG_QUEUE = 0.6
+# So many builds of one tree that can no longer pass are replaced while they run.
+SPOILT_COPIES = 4
 CONTROL_COPIES, SUSPECT_COPIES = 3, 2
 # Beside reading one build.
 WORK_OF_A_SUSPECT = 150
@@ -80,8 +82,16 @@ class Chain:
                 candidate.broken and planner.failures(candidate)
             ):
                 return
-            if sum(build.live for build in self._state.chain_builds(candidate)) < self._tuning.most_copies:
+            if self._may_have_another(entry, candidate):
                 planner.start(candidate, "chain", self._priority(entry), why)
+
+    def _may_have_another(self, entry: Entry, candidate: Candidate) -> bool:
+        """A build that has flaked or is overdue may run on for most of a run, and is no copy any more."""
+        live, most = sum(each.live for each in self._state.chain_builds(candidate)), self._tuning.most_copies
+        if live < most or entry.out:
+            return live < most
+        most = max(most, self._state.passes_lacking(candidate))
+        return live < SPOILT_COPIES + most and sum(each.live for each in self._hopeful(candidate)) < most
 
     def _copies(self, entry: Entry) -> int:
         """Enough that a flake or a straggler is unlikely to hold up those behind."""
@@ -126,9 +136,11 @@ class Chain:
         carried[entry] = 0
         has_passed = any(build.state == "passed" for build in builds)
         wanted, why = (0, "") if has_passed else self._wanted(entry, candidate, behind)
-        # No more passes will come from behind the last change, and all wait for those of the first.
-        if (self._is_first(entry) or not behind) and (owed := state.passes_lacking(candidate)) > wanted:
-            wanted, why = owed, why or "Another try"
+        if (owed := state.passes_lacking(candidate)) > wanted:
+            # All wait for the passes of the first change, so it counts on none from behind.
+            owed -= 0 if self._is_first(entry) or not behind else self._passes_to_come(behind, owed)
+            if owed > wanted:
+                wanted, why = owed, "Another try"
         if lacking := max(0, wanted - len(builds)):
             self._start(entry, lacking, "A second run, in case the first one flakes" if builds else why)
         if count := len(builds) + lacking:
@@ -137,6 +149,19 @@ class Chain:
             short = 0 if has_passed else self._copies(entry) - count
             self._carried = {each: had + count for each, had in carried.items() if had < short}
         return lacking
+
+    def _passes_to_come(self, behind: Entry, enough: int) -> int:
+        """Those of this change and later ones, from builds that run now or that this round will start."""
+        planner, count, unbuilt = self._planner, 0, 0
+        has_own_builds = self._tuning.own_builds and planner.room > self._tuning.reserve[1] * planner.capacity
+        for entry in self._line.queued(behind.column, self._ready[-1].column + 1):
+            if count >= enough or not (candidate := self._line.laid(entry)):
+                break
+            if not entry.out:
+                running = sum(each.live for each in self._hopeful(candidate))
+                unbuilt = 0 if running else (unbuilt + 1) % (1 if has_own_builds else planner.max_carry)
+                count += running or not unbuilt
+        return count
 
     def _wanted(self, entry: Entry, candidate: Candidate, behind: Entry | None) -> tuple[int, str]:
         """How many builds it needs, and why."""

@@ -37,6 +37,7 @@ def known_outcome(round: Round, candidate: Candidate) -> float | None:
         len(failed) > 1
         and (ahead is state.root or state.passed(ahead))
         and _is_a_defect(failed, round.job.run)
+        and not _seem_flakes(round, candidate, failed)
     ):
         return 1.0 if len(failed) >= FEWEST_FAILURES else None
     return None
@@ -53,6 +54,15 @@ def _is_a_defect(failed: Sequence[Build], run: float) -> bool:
     is_lasting = len(failed) >= ALIKE and max(starts) - min(starts) >= LASTING * run
     is_broad = sum(bool(each.named_at) for each in failed) >= 2 * ALIKE
     return is_lasting or is_broad or max(causes.values()) >= ALIKE
+
+
+def _seem_flakes(round: Round, candidate: Candidate, failed: Sequence[Build]) -> bool:
+    """In a storm of flakes, the copies of a good tree fail again and again, mostly in different tests."""
+    tests = Counter(test for each in failed for test in each.named_at)
+    if not all(each.named_at for each in failed) or max(tests.values()) >= FEWEST_FAILURES:
+        return False
+    has_passed = any(each.state == "passed" for each in round.planner.state.chain_builds(candidate))
+    return has_passed or 2 * sum(map(round.job.has_flaked, tests)) > len(tests)
 
 
 def clearest(blame: Blame, entry: Entry, failures: list[Build]) -> Build:
