@@ -164,11 +164,11 @@ async def all_at_once(gate: LocalCluster, commits: list[str]) -> dict:
         meter, began = Meter(gate, leader.name), time.monotonic() + START_SECONDS
         jobs = (pool.submit(send, gate.manifest, shares[n::PROCESSES], began) for n in range(PROCESSES))
         waits, replies, ends, cpu = zip(*await asyncio.gather(*map(asyncio.wrap_future, jobs)), strict=True)
-    seconds = max(ends) - began
+    seconds, statuses = max(ends) - began, sum(replies, Counter())
     return {
-        "a_second": round(len(commits) / seconds, 1),
+        "a_second": round((statuses["200"] + statuses["201"]) / seconds, 1),
         "ack": Spread.of(chain(*waits)),
-        "replies": sum(replies, Counter()),
+        "replies": statuses,
         "seconds": round(seconds, 2),
         "cpu": meter.figures()["cpu"] | {"senders": round(sum(cpu), 1)},
     }

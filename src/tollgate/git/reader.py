@@ -11,7 +11,7 @@ import subprocess
 import time
 import weakref
 from collections import OrderedDict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,6 +23,7 @@ MOST_BYTES = 2**30
 # Damage can send git round a loop.
 SILENCE_SECONDS = 60.0
 CACHED_TREE_BYTES = 32 * 2**20
+SMALL_TREE_BYTES = 2**16
 RENEW_SECONDS = 60.0
 
 
@@ -125,11 +126,21 @@ class TreeReader(ObjectReader):
         if (content := self._trees.get(id)) is not None:
             self._trees.move_to_end(id)
             return content
-        content = self._trees[id] = read_loose(self._git_dir, "tree", id) or self.read([id], b"tree")[0]
-        self._tree_bytes += len(content)
+        self._remember(id, content := read_loose(self._git_dir, "tree", id) or self.read([id], b"tree")[0])
+        return content
+
+    def read_ahead(self, trees: Iterable[bytes]) -> None:
+        """Packed trees share their waits for git. Large ones are left until they are needed."""
+        if ids := [id for id in dict.fromkeys(trees) if id not in self._trees]:
+            small = [id for id, size in zip(ids, self.sizes(ids), strict=True) if size <= SMALL_TREE_BYTES]
+            for id, content in zip(small, self.read(small, b"tree"), strict=True):
+                self._remember(id, content)
+
+    def _remember(self, id: bytes, tree: bytes) -> None:
+        self._trees[id] = tree
+        self._tree_bytes += len(tree)
         while self._tree_bytes > CACHED_TREE_BYTES:
             self._tree_bytes -= len(self._trees.popitem(last=False)[1])
-        return content
 
     def read_all(self, ids: Sequence[bytes], most_bytes: int) -> dict[bytes, tuple[bytes, bytes]] | None:
         """The kind and content of each. None if they are larger than that together, or one is missing."""

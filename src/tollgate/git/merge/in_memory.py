@@ -10,7 +10,8 @@ import bisect
 import contextlib
 import re
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from itertools import chain
 from typing import NamedTuple
 
 from tollgate.git.reader import object_id
@@ -21,6 +22,7 @@ ATTRIBUTES = b".gitattributes"
 MOST_DIRECTORIES = 200
 MOST_ENTRIES = 50_000
 MOST_TREE_BYTES = 2**20
+MOST_COMPARED_AHEAD = 200
 CACHED_ENTRIES = 500_000
 REMEMBERED = 100_000
 # Of the files that git has merged.
@@ -114,6 +116,40 @@ class TrivialMerges:
         if unknown:
             raise NeedsGit(unknown)
         return tree, drafts | made
+
+    def compare_ahead(
+        self, pairs: Iterable[tuple[bytes, bytes]], read_ahead: Callable[[Iterable[bytes]], None]
+    ) -> None:
+        """Compares the bases and trees of many merges a level at a time, so that their reads go together."""
+        room = MOST_COMPARED_AHEAD
+        while pairs := [each for each in dict.fromkeys(pairs) if each not in self._differences][:room]:
+            read_ahead(chain(*pairs))
+            room, below = room - len(pairs), list[tuple[bytes, bytes]]()
+            for pair in pairs:
+                with contextlib.suppress(NeedsGit):
+                    below += self._folders_in(*pair)
+            pairs = below
+
+    def may_alter_attributes(self, base: bytes, theirs: bytes) -> bool:
+        """False is certain. It opens no directory that only one side has, so that gives True."""
+        pairs = [(base, theirs)]
+        for pair in pairs:
+            try:
+                changed = self._difference(*pair)
+            except NeedsGit:
+                return True
+            if len(pairs) > MOST_DIRECTORIES or any(
+                name == ATTRIBUTES or old.startswith(_DIRECTORY) != new.startswith(_DIRECTORY)
+                for name, old, new in changed
+            ):
+                return True
+            pairs += self._folders_in(*pair)
+        return False
+
+    def _folders_in(self, base: bytes, theirs: bytes) -> list[tuple[bytes, bytes]]:
+        """Those that both have, and that differ."""
+        changed = self._difference(base, theirs)
+        return [(old[-20:], new[-20:]) for _, old, new in changed if old[:6] == new[:6] == _DIRECTORY]
 
     def _recall(self, file: FileMerge) -> bytes:
         self._files.move_to_end(file)

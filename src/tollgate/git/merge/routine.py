@@ -5,11 +5,12 @@ Whatever else happens, the step is just not made, and the `Merger` takes it to g
 """
 
 import asyncio
+import contextlib
 import time
 import traceback
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from functools import lru_cache, partial
+from functools import lru_cache
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
@@ -23,6 +24,7 @@ from tollgate.git.trees import differences
 # It then leaves the other steps, since a more urgent one may be waiting.
 RUN_SECONDS = 0.25
 GIT_SECONDS = 2.0
+READ_AHEAD = 32
 # A larger change is assumed to touch the attribute files.
 MOST_COMPARED = 1000
 
@@ -67,7 +69,7 @@ class RoutineMerges:
         # Two futures differ in few directories, so most of what a merge gives is on disk already.
         self._written: set[bytes] = set()
         self._sweeps, self._damage = 0, dict[Step, str]()
-        self._alters_attributes = lru_cache(REMEMBERED)(partial(differ_in_attributes, self._reader.read_tree))
+        self._alters_attributes = lru_cache(REMEMBERED)(self._differ_in_attributes)
 
     async def run(self, steps: Sequence[Step], sweeps: int) -> list[Outcome]:
         """It also saves what a step that it could not make was to go onto. `sweeps` is the mirror's count."""
@@ -83,11 +85,23 @@ class RoutineMerges:
                 made.get(start) if isinstance(start, int) else _Future(bytes.fromhex(start), step.work_tree)
             )
             has_time = not made or time.monotonic() < stop_at
+            if onto and has_time and number % READ_AHEAD == 0:
+                self._compare_ahead(steps[number : number + READ_AHEAD])
             if onto and has_time and (future := await self._try(onto, step, files.setdefault(number, []))):
                 made[number] = future
             if onto and (step.must_save or number not in made):
                 self._save(made.get(number, onto))
         return [self._outcome(step, made.get(n), files.get(n, [])) for n, step in enumerate(steps)]
+
+    def _compare_ahead(self, steps: Sequence[Step]) -> None:
+        pairs = ((bytes.fromhex(each.base_tree), bytes.fromhex(each.tree)) for each in steps)
+        # The step whose tree can't be read meets that again, and says so.
+        with contextlib.suppress(GitFailed, OSError):
+            self._trivial.compare_ahead(pairs, self._reader.read_ahead)
+
+    def _differ_in_attributes(self, base: str, theirs: str) -> bool:
+        may_differ = self._trivial.may_alter_attributes(bytes.fromhex(base), bytes.fromhex(theirs))
+        return may_differ and differ_in_attributes(self._reader.read_tree, base, theirs)
 
     def _outcome(self, step: Step, made: _Future | None, files: list[FileMerge]) -> Outcome:
         if not made:
