@@ -5,7 +5,8 @@ import contextlib
 import functools
 import re
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -85,7 +86,7 @@ class Objects:
         # The last error that damage may explain.
         self.suspect = ""
         self.commit = functools.lru_cache(CACHED_OBJECTS)(self._read_commit)
-        self._facts = functools.lru_cache(CACHED_FACTS)(self._read_facts)
+        self._known_facts: dict[str, _Facts] = {}
 
     def close(self) -> None:
         """Lets go of the repository's files, until the next read."""
@@ -115,6 +116,13 @@ class Objects:
                 self._refs = pygit2.Repository(self._git_dir, RepositoryOpenFlag.NO_SEARCH)
             found = self._refs.references.get(name)
             return str(found.target) if found else None
+
+    def read_ahead(self, commits: Iterable[str]) -> None:
+        """For `tree_of` and `parents_of`. Many share each wait for git."""
+        ids = [bytes.fromhex(each) for each in dict.fromkeys(commits) if each not in self._known_facts]
+        with self._noting_damage():
+            for id, content in self._reader.read_small(ids, b"commit"):
+                self._learn(id.hex(), Commit.parse(content))
 
     def tree_of(self, commit: str) -> str:
         return self._facts(commit).tree
@@ -226,9 +234,15 @@ class Objects:
             content = read_loose(self._git_dir, "commit", id) or self._reader.read([id], b"commit")[0]
             return Commit.parse(content)
 
-    def _read_facts(self, oid: str) -> _Facts:
-        commit = self.commit(oid)
-        return _Facts(commit.tree, commit.parents, f"<{self._committer[1]}>".encode() in commit.committer)
+    def _facts(self, oid: str) -> _Facts:
+        return self._known_facts.get(oid) or self._learn(oid, self.commit(oid))
+
+    def _learn(self, oid: str, commit: Commit) -> _Facts:
+        if len(self._known_facts) >= CACHED_FACTS:
+            self._known_facts = dict(islice(self._known_facts.items(), CACHED_FACTS // 2, None))
+        is_own = f"<{self._committer[1]}>".encode() in commit.committer
+        facts = self._known_facts[oid] = _Facts(commit.tree, commit.parents, is_own)
+        return facts
 
     def _write_commit(
         self, tree: str, parents: Sequence[str], author: bytes, committer: bytes, message: bytes

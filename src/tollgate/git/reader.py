@@ -23,7 +23,7 @@ MOST_BYTES = 2**30
 # Damage can send git round a loop.
 SILENCE_SECONDS = 60.0
 CACHED_TREE_BYTES = 32 * 2**20
-SMALL_TREE_BYTES = 2**16
+SMALL_BYTES = 2**16
 RENEW_SECONDS = 60.0
 
 
@@ -91,6 +91,11 @@ class ObjectReader:
                         raise WrongContent(f"{id.hex()} is not the object that it should be")
         return contents
 
+    def read_small(self, ids: Sequence[bytes], kind: bytes) -> Iterator[tuple[bytes, bytes]]:
+        """Each id with its content. A large one is left out, to be read alone when it is needed."""
+        small = [id for id, size in zip(ids, self.sizes(ids), strict=True) if size <= SMALL_BYTES]
+        return zip(small, self.read(small, kind), strict=True)
+
     @contextlib.contextmanager
     def _asking(self, command: bytes, ids: Sequence[bytes]) -> Iterator[io.BufferedReader]:
         try:
@@ -130,11 +135,11 @@ class TreeReader(ObjectReader):
         return content
 
     def read_ahead(self, trees: Iterable[bytes]) -> None:
-        """Packed trees share their waits for git. Large ones are left until they are needed."""
-        if ids := [id for id in dict.fromkeys(trees) if id not in self._trees]:
-            small = [id for id, size in zip(ids, self.sizes(ids), strict=True) if size <= SMALL_TREE_BYTES]
-            for id, content in zip(small, self.read(small, b"tree"), strict=True):
-                self._remember(id, content)
+        """Packed trees share their waits for git."""
+        for id, content in self.read_small(
+            [id for id in dict.fromkeys(trees) if id not in self._trees], b"tree"
+        ):
+            self._remember(id, content)
 
     def _remember(self, id: bytes, tree: bytes) -> None:
         self._trees[id] = tree

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 
 import structlog
 
@@ -178,10 +178,16 @@ class Assembler:
         merged = self._merged.get(candidate_id)
         return merged.tree if merged else None
 
-    def _path_to(self, candidate: Candidate) -> tuple[int | None, list[Candidate]]:
-        """The nearest candidate at or above it that is saved or being merged, and the steps from there."""
+    def _path_to(
+        self, candidate: Candidate, known: Container[int] = ()
+    ) -> tuple[int | None, list[Candidate]]:
+        """The nearest candidate at or above it that is saved, claimed or `known`, and the way from there."""
         steps: list[Candidate] = []
-        while candidate.id not in self._merged and candidate.id not in self._under_way:
+        while (
+            candidate.id not in self._merged
+            and candidate.id not in self._under_way
+            and candidate.id not in known
+        ):
             steps.append(candidate)
             if not (parent := self._state.candidates.get(candidate.parent or 0)):
                 return None, []
@@ -208,6 +214,7 @@ class Assembler:
         """Goes towards these, as far as one call of the merger does. Returns the candidates that it made."""
         plans, to_save = dict[int, tuple[Candidate, Planned]](), set[Planned]()
         looked_at = 0
+        self._read_ahead(wanted)
         with self._claims() as claim:
             for target in wanted:
                 if target.probe or self._abandoned(target):
@@ -240,6 +247,16 @@ class Assembler:
                 if plan.conflict and (rivals := self._known_rivals(step, plan.conflict)) is not None:
                     self._engine.submit(Gate.conflicted, step.id, plan.conflict.paths, rivals)
             return made
+
+    def _read_ahead(self, wanted: list[Candidate]) -> None:
+        """The commits that the first plans need. Each alone would make the loop wait for git."""
+        steps = dict[int, Candidate]()
+        for target in wanted:
+            steps |= {each.id: each for each in self._path_to(target, steps)[1][: self._at_once]}
+            if len(steps) >= self._at_once:
+                break
+        changes = (self._state.changes.get(each.change or 0) for each in steps.values())
+        self._merger.read_ahead([each.commit for each in changes if each])
 
     def _is_awaited(self, candidate: Candidate) -> bool:
         return bool(candidate.builds) and any(b.state == "waiting" for b in self._state.builds_of(candidate))

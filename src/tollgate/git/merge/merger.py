@@ -76,6 +76,12 @@ class Merger:
         self._forget_if_dropped()
         return self._mirror.has_fetched(commit) or self._mirror.has(commit)
 
+    def read_ahead(self, commits: Collection[str]) -> None:
+        """For approved commits that are about to be planned. A plan meets any fault again, and reports it."""
+        with contextlib.suppress(GitFailed):
+            missing = self._mirror.unfetched(commits)
+            self._objects.read_ahead(each for each in commits if each not in missing)
+
     async def require(self, commit: str) -> None:
         if not self.has(commit):
             await self._mirror.require([commit])
