@@ -12,15 +12,18 @@ Times are in seconds. In `cpu`, `leader` is its one process, and `git` is all it
 import asyncio
 import contextlib
 import functools
+import json
 import os
 import tempfile
 import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from itertools import chain, starmap
+from itertools import chain, pairwise, starmap
 from multiprocessing import get_context
 from pathlib import Path
+from statistics import fmean
+from typing import NamedTuple
 
 import click
 import psutil
@@ -129,26 +132,58 @@ class Meter:
         return cpu
 
 
-async def approve(client: Client, commit: str, replies: Counter, delay: float = 0) -> float:
-    """Returns the wait for its last answer. `replies` counts every attempt, by status."""
+class Wait(NamedTuple):
+    commit: str
+    began: float
+    seconds: float
+
+
+def spread(waits: Iterable[Wait]) -> Spread:
+    return Spread.of(each.seconds for each in waits)
+
+
+def phases(waits: Iterable[Wait]) -> dict:
+    """With `--phases`: the mean seconds in each, of the middle fifth of the waits and of the slowest 1%."""
+    if not (path := os.environ.get("APPROVAL_METER")):
+        return {}
+    noted, rows = dict(map(json.loads, Path(path).read_text().splitlines())), []
+    for wait in sorted((each for each in waits if each.commit in noted), key=lambda each: each.seconds):
+        moments = [
+            ("reaching_admission", wait.began),
+            *noted[wait.commit].items(),
+            ("", wait.began + wait.seconds),
+        ]
+        rows.append({name: end - start for (name, start), (_, end) in pairwise(moments)})
+    groups = {
+        "typical": rows[2 * len(rows) // 5 : 3 * len(rows) // 5 + 1],
+        "slowest": rows[99 * len(rows) // 100 :],
+    }
+    return {
+        title: {name: round(fmean(row.get(name, 0) for row in group), 3) for name in group[0]}
+        for title, group in groups.items()
+    }
+
+
+async def approve(client: Client, commit: str, replies: Counter, delay: float = 0) -> Wait:
+    """It lasts until the last answer. `replies` counts every attempt, by status."""
     await asyncio.sleep(delay)
     began, body = time.monotonic(), {"commit": commit, "key": commit}
     await client.request(
         "POST", "/v1/changes", body, on_attempt=lambda reply: replies.update([str(reply.status)])
     )
-    return time.monotonic() - began
+    return Wait(commit, began, time.monotonic() - began)
 
 
 def send(manifest: Manifest, shares: list[tuple[str, list[str]]], start_at: float) -> tuple:
     """In a process of its own. Returns the waits, the replies, when the last came, and the CPU time."""
     replies, began = Counter(), time.process_time()
 
-    async def sender(url: str, commits: list[str]) -> list[float]:
+    async def sender(url: str, commits: list[str]) -> list[Wait]:
         async with Client([url], manifest.token, manifest.tls_ca, PATIENCE_SECONDS) as client:
             delay = start_at - time.monotonic()
             return await asyncio.gather(*(approve(client, each, replies, delay) for each in commits))
 
-    async def all_senders() -> list[float]:
+    async def all_senders() -> list[Wait]:
         return list(chain(*await asyncio.gather(*starmap(sender, shares))))
 
     return uvloop.run(all_senders()), replies, time.monotonic(), time.process_time() - began
@@ -167,7 +202,8 @@ async def all_at_once(gate: LocalCluster, commits: list[str]) -> dict:
     seconds, statuses = max(ends) - began, sum(replies, Counter())
     return {
         "a_second": round((statuses["200"] + statuses["201"]) / seconds, 1),
-        "ack": Spread.of(chain(*waits)),
+        "ack": spread(chain(*waits)),
+        **phases(chain(*waits)),
         "replies": statuses,
         "seconds": round(seconds, 2),
         "cpu": meter.figures()["cpu"] | {"senders": round(sum(cpu), 1)},
@@ -195,9 +231,13 @@ def main() -> None:
 
 def command(play):
     @main.command(play.__name__, help=play.__doc__)
+    @click.option("--phases", "is_metered", is_flag=True, help="Also say where the waits go.")
     @functools.wraps(play)
-    def run(**options) -> None:
+    def run(is_metered: bool, **options) -> None:
         with tempfile.TemporaryDirectory(prefix="tollgate-admission-") as folder:
+            if is_metered:
+                os.environ["PYTHONPATH"] = str(Path(__file__).with_name("approval_meter"))
+                os.environ["APPROVAL_METER"] = f"{folder}/phases.jsonl"
             uvloop.run(play(Path(folder), **options))
 
     return run
@@ -240,14 +280,14 @@ def awkward_commits(origin: Git, case: str) -> list[str]:
 
 async def steadily(
     client: Client, commits: Iterable[str], beside: asyncio.Future, replies: Counter
-) -> Spread:
+) -> list[Wait]:
     waits = []
     for commit in commits:
         waits.append(asyncio.create_task(approve(client, commit, replies)))
         await asyncio.sleep(GAP_SECONDS)
         if beside.done() and len(waits) >= LEAST_BESIDE:
             break
-    return Spread.of(await asyncio.gather(*waits))
+    return await asyncio.gather(*waits)
 
 
 @command
@@ -274,9 +314,18 @@ async def beside(folder: Path, cases: tuple[str, ...]) -> None:
                     )
                 )
                 others = await steadily(client, good, work, replies)
-                own = {"own": Spread.of(await work), "own_replies": answers} if odd else {}
+                own = {"own": spread(await work), "own_replies": answers} if odd else {}
             name = case if odd else "alone"
-            print_json({"case": name, "others": others, "replies": replies, **own, **meter.figures()})
+            print_json(
+                {
+                    "case": name,
+                    "others": spread(others),
+                    **phases(others),
+                    "replies": replies,
+                    **own,
+                    **meter.figures(),
+                }
+            )
 
 
 @command
@@ -365,7 +414,15 @@ async def refs(folder: Path, landed: int, count: int) -> None:
             replies = Counter()
             _, *waits = [await approve(client, each, replies) for each in take(count + 1, commits)]
             limit = round(min(bare.seconds([each]) for each in take(3, commits)), 2)
-            print_json({"setting": setting, "ack": Spread.of(waits), "bare_git": limit, "replies": replies})
+            print_json(
+                {
+                    "setting": setting,
+                    "ack": spread(waits),
+                    **phases(waits),
+                    "bare_git": limit,
+                    "replies": replies,
+                }
+            )
 
 
 if __name__ == "__main__":

@@ -56,7 +56,8 @@ def test_admission():
         sizes = {"COMPONENTS": 9, "FILES": 2, "BATCH": 20, "LEAST_BESIDE": 1, "PROCESSES": 1}
         return list(map(json.loads, run("benchmarks.admission", *arguments, **sizes).splitlines()))
 
-    assert [each["replies"] for each in lines("burst", 6)] == [{"201": 6}]
+    (burst,) = lines("burst", 6, "--phases")
+    assert burst["replies"] == {"201": 6} and len(burst["slowest"]) == 7
     assert [each["case"] for each in lines("beside", "stack:2", "unpushed:2")] == [
         "alone",
         "stack:2",

@@ -193,6 +193,12 @@ LISTED = {
     ],
     "git/merge/in_memory.py": [
         ("a merged directory is sorted", "if misplaced:", "if False:"),
+        ("an edited attribute file is seen", "name == ATTRIBUTES or ", ""),
+        (
+            "so is one in a new directory",
+            "ATTRIBUTES or old.startswith(_DIRECTORY) != new.startswith(_DIRECTORY)",
+            "ATTRIBUTES",
+        ),
         ("an emptied directory goes to git", "if not entries:", "if False:"),
         ("a draft is used only for its own id", "draft and draft.id == ours", "draft"),
         ("a merged file is reused only under its attributes", "versions, rules))", "versions, ()))"),
