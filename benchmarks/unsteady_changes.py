@@ -21,7 +21,7 @@ from tollgate.lab.workloads.workload import parse_workload
 CHANCES = (0.9, 0.7, 0.5)
 # What each case changes in a pool of 45 builds, whose job names its tests and declares nothing.
 CASES = {
-    "ladder": {},
+    "large pool": {},
     "one shard": {"header": {"workers": 45, "shards": 1}},
     "no names": {"header": {"workers": 240, "test_names": False}},
     "declared": {"config": {"runs_all_tests": True}},

@@ -1,7 +1,9 @@
 """The audit's check of a verdict on tests. Each test falsifies one thing in a true record."""
 
+import gzip
 from copy import deepcopy
 from functools import cache
+from pathlib import Path
 
 import pytest
 from msgspec import json
@@ -10,13 +12,20 @@ from tests.stories.timed import LARGE, SMALL, TimedStory
 from tollgate.audit.findings import Findings
 from tollgate.audit.record_checks import replay
 
+# The record of the same story, from when a large pool proved a failure by a ladder.
+LADDER = "ladder"
+
 
 @cache
 def true_record(workers):
-    gate = TimedStory(workers=workers)
-    gate.approve("B", effect="breaks")
-    gate.finish()
-    return [json.decode(data) | {"index": n} for n, data in enumerate(gate.world.log, 1)]
+    if workers == LADDER:
+        log = gzip.decompress(Path(__file__).with_name("ladder-record.jsonl.gz").read_bytes()).splitlines()
+    else:
+        gate = TimedStory(workers=workers, confirm_first=True)
+        gate.approve("B", effect="breaks")
+        gate.finish()
+        log = gate.world.log
+    return [json.decode(data) | {"index": n} for n, data in enumerate(log, 1)]
 
 
 class Record:
@@ -61,14 +70,14 @@ ANY_POOL = {
     "no control": lambda it: it.verdict.update(control=None, whole_results=False),
 }
 FALSEHOODS = [
-    *((workers, *each) for workers in (SMALL, LARGE) for each in ANY_POOL.items()),
+    *((workers, *each) for workers in (SMALL, LARGE, LADDER) for each in ANY_POOL.items()),
     (SMALL, "too few failures", lambda it: it.ends("queue", slice(-1, None), "cancelled")),
     (SMALL, "too few passes", lambda it: it.ends("control", slice(-1, None), "cancelled")),
     (SMALL, "no complete ladder", lambda it: it.cites("second_failure", "build")),
-    (LARGE, "did not fail 12 times", lambda it: it.keeps_failures(11)),
-    (LARGE, "did not fail 16 times", lambda it: it.keeps_failures(15, failed_sentries=1)),
-    (LARGE, "two sentries in a row", lambda it: it.ends("sentry", slice(2), "failed", "tests")),
-    (LARGE, "passed in its ladder", lambda it: it.ends("ladder", slice(1), "passed")),
+    (LADDER, "did not fail 12 times", lambda it: it.keeps_failures(11)),
+    (LADDER, "did not fail 16 times", lambda it: it.keeps_failures(15, failed_sentries=1)),
+    (LADDER, "two sentries in a row", lambda it: it.ends("sentry", slice(2), "failed", "tests")),
+    (LADDER, "passed in its ladder", lambda it: it.ends("ladder", slice(1), "passed")),
 ]
 
 

@@ -237,12 +237,8 @@ def test_stacks():
     assert "squash stack: " in run("stacks", CHANGES=2)
 
 
-def test_proof_cost():
-    assert "LadderOpened" in run("proof_cost", "smoke", "--seeds=1", "--trace=3", "--jobs=1")
-
-
 def test_unsteady_changes():
-    assert "| ladder | " in run("unsteady_changes", "--case=ladder", "--days=1", "--jobs=1")
+    assert "| large pool | " in run("unsteady_changes", "--case=large pool", "--days=1", "--jobs=1")
 
 
 def test_wrong_verdicts():

@@ -35,22 +35,6 @@ async def test_good_changes_land_and_a_broken_one_fails(site, ci, policy, max_bu
     assert await ci.finish(1, 2, 3) == ["merged", "tests", "merged"]
 
 
-async def test_a_pass_that_may_have_been_cached_is_no_witness_for_a_ladder(site, ci):
-    site.configure("ci", max_builds=120)
-    state = (await site.elect()).leader.engine.state
-    ci.judge = lambda _, files: "failed" if "broken" in files else None
-    for name in ("broken", "b"):
-        await site.approve(site.host.change(name))
-    async with ci.serving():
-        await until(lambda: state.ladders)
-    await site.approve(site.host.change("c"))
-    ci.judge = lambda _, files: "passed" if "c.txt" in files and "broken" not in files else None
-    async with ci.serving():
-        await until(lambda: any(each.state == "passed" for each in state.builds_of(state.changes[3])))
-    await site.paused()
-    assert not await site.events("witnessed")
-
-
 async def test_a_pass_needs_every_named_check_on_that_very_commit(site, ci):
     pushed = await ci.begin(checks=("test", "lint"))
     await ci.report(pushed, "passed")

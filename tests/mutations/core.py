@@ -48,7 +48,7 @@ LISTED = {
         ),
     ],
     "core/verdicts/controls.py": [
-        ("a control from a red spell shows nothing", "build.started_index > since", "True"),
+        ("a control from a red spell shows nothing", "build.started_index > state.blame_from", "True"),
     ],
     "core/verdicts/order.py": [
         ("a control follows the first failure", " if begins_after(control, each)", ""),

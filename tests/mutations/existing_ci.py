@@ -11,7 +11,7 @@ LISTED = {
     "core/verdicts/ci_losses.py": [
         ("losses and passes take turns", "each.started_index > index", "each.ended_index > index"),
         ("a CI's own losses call for more", "** losses <= BY_CHANCE", "** losses <= 1"),
-        ("a control must pass twice", "bool(build.subject or build.is_of_ladder)", "False"),
+        ("a control must pass twice", "bool(build.subject)", "False"),
         ("it takes four turns", "ROUNDS = 4", "ROUNDS = 3"),
         ("an ignored build blames no tree", "filter(_was_tried, ", "filter(None, "),
         ("a hang's last try is whole", "< LEAST_LOSSES - 1", "< LEAST_LOSSES"),

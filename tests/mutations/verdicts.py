@@ -54,7 +54,7 @@ LISTED = {
         ("one undeclared job is enough", "any(map(is_undeclared", "all(map(is_undeclared"),
     ],
     ("core/verdicts/proof.py", "tests/stories/test_control_rules.py"): [
-        ("the plain proof takes many runs", "by_ladder or not any(lacking(order))", "True"),
+        ("the full proof takes many runs", "if any(lacking(order)) or", "if"),
         ("a doubt calls for more failures", " + MORE_FAILURES * doubts", ""),
         ("so does a test that has flaked", "UNSTEADY) if share else 0", "UNSTEADY) if False else 0"),
     ],
@@ -74,7 +74,7 @@ LISTED = {
     ],
     ("core/verdicts/proof.py", "tests/stories/test_hangs_in_turn.py"): [
         ("a good tree's hang calls for the long proof", " or HUNG in state.good_runs", ""),
-        ("so does a control's failure", "order.ladder or _doubts(order) or", "order.ladder or"),
+        ("so does a control's failure", "if _doubts(order) or", "if"),
     ],
     ("core/verdicts/tally.py", LUCK): [
         ("a new failure takes two passes", "1 if _is_known_flake(each, flaky) else", "1 if True else"),
@@ -99,7 +99,6 @@ LISTED = {
         ("only a whole pass proves a machine", "if not state.thresholds.whole_results:", "if True:"),
     ],
     ("core/rules.py", "tests/stories/test_endings.py"): [
-        ("ladders give way to the plain proof", "ended.void_tries > 0 or ", ""),
         ("one machine's timeouts count in the end", " or len(seats) >= TIMEOUTS_ON_ONE_MACHINE", ""),
     ],
 }

@@ -30,7 +30,7 @@ def test_stragglers_are_learnt_though_a_copy_lands_first_and_they_are_cancelled(
     assert play.policy.traits.mishaps.value == pytest.approx(1 - 0.96**4, rel=0.5)
 
 
-def test_a_suspect_whose_ladder_has_failed_stays_out_though_blame_forgets_it():
+def test_a_suspect_whose_own_builds_have_failed_stays_out_though_blame_forgets_it():
     play = Play(changes(400, 150, {220: defect(0.1)}), job=ALL_TESTS, workers=2400).until(220 / 150 + 0.8)
     behind = [build for build in play.chain_builds(live=True) if build.change > 220]
     for hunt in play.policy.blame.hunts.values():
@@ -43,16 +43,6 @@ def test_a_suspect_whose_ladder_has_failed_stays_out_though_blame_forgets_it():
     assert not play.policy.blame.hunts
 
 
-def test_blame_does_not_read_a_ladders_many_failures():
-    play = Play(changes(400, 150, {220: defect(0.6)}), job=ALL_TESTS, workers=2400)
-    seen = []
-    for tenth in range(20, 41):
-        ladder = [build for build in play.until(tenth / 10).builds if build.purpose == "ladder"]
-        is_read = any(build.id in play.policy.evidence.rows for build in ladder)
-        seen.append((any(build.failure for build in ladder), is_read))
-    assert set(seen) == {(False, False), (True, False)}
-
-
 @pytest.mark.parametrize(("test", "outcome"), [("t", 1.0), (None, None)])
 def test_copies_that_fail_together_condemn_a_change_only_if_they_name_a_test(test, outcome):
     lab = Lab()
@@ -60,7 +50,7 @@ def test_copies_that_fail_together_condemn_a_change_only_if_they_name_a_test(tes
     builds, state = [build for build, _ in lab.builds], lab.state
     for build in builds:
         build.reason, build.named_at = "tests", {test: 1} if test else {}
-    state.root, state.ladders = state.candidates[1], {}
+    state.root = state.candidates[1]
     state.passed, state.chain_builds = lambda _: None, lambda _: builds
     round = SimpleNamespace(planner=SimpleNamespace(state=state), job=Job(lab.traits, 1, RUN))
     assert known_outcome(round, state.candidates[2]) == outcome

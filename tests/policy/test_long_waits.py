@@ -3,7 +3,6 @@
 from tests.policy.test_blame import Lab, prefixes
 from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.base.config import Queue
-from tollgate.core.records import LadderOpened
 from tollgate.lab.workloads.workload import Withdraw
 from tollgate.policy.scouted import policy
 from tollgate.policy.scouted.blame import Blame
@@ -24,14 +23,12 @@ def test_a_defect_is_hunted_though_it_looks_like_an_outage_from_far_behind():
     assert lab.likely(now=20 * RUN).get(20, 0) > 0.9
 
 
-def test_ladders_whose_builds_have_failed_make_room_for_those_behind():
+def test_trials_whose_builds_have_failed_make_room_for_those_behind():
     broken = {number: defect(0.02, test=f"t{number}") for number in range(10, 310, 10)}
     traffic = [*changes(300, 3000, broken), Withdraw(at=0.99 * RUN, id="c1")]
     play = Play(traffic, THIN, job=ALL_TESTS, workers=800).until(1.5)
-    opened = {
-        each.candidate for each in play.records if isinstance(each, LadderOpened) and each.at >= 0.99 * RUN
-    }
-    assert {play.state.candidates[id].change for id in opened} == broken.keys()
+    tried = {each.subject for each in play.builds if each.subject and each.planned_at >= 0.99 * RUN}
+    assert tried >= broken.keys()
 
 
 def test_a_change_that_a_pass_will_carry_stays_on_the_line_whatever_blame_says(monkeypatch):

@@ -32,7 +32,7 @@ def test_an_outage_holds_new_builds_and_counts_against_nobody(policy, test_names
     play = Play(traffic, Queue(policy=policy, window_start=50), test_names=test_names)
     report = play.to_the_end()
     assert {each.purpose for each in begun(play, 2.25, 2.4)} == {"canary"}
-    failed = [each for each in play.builds if each.state == "failed" and each.purpose != "ladder"]
+    failed = [each for each in play.builds if each.state == "failed"]
     assert len(failed) > 3 and all(each.in_outage for each in failed)
     assert not red_at(play) and not play.state.flaky_tests
     # The first change that it struck was approved at its start, and the hold ends a tenth of a run after it.

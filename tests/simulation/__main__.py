@@ -30,7 +30,7 @@ def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
 @click.option("--first", default=0, help="The first seed.")
 @click.option("--policy", "policies", multiple=True, type=click.Choice(POLICY_NAMES), default=POLICY_NAMES)
 @click.option("--jobs", type=int, help="Processes. Default: one for each core.")
-@click.option("--large", is_flag=True, help="In pools that fail changes by ladders.")
+@click.option("--large", is_flag=True, help="In large pools.")
 @click.option("--slow-origin", is_flag=True, help="Instead: with pushes that each end many changes.")
 @click.option("--moves", is_flag=True, help="Instead: with lost shards that run again alone.")
 @click.option("--refusals", is_flag=True, help="Instead: on a host that refuses some changes for good.")

@@ -58,7 +58,7 @@ class Hostile:
             # An IndexError is `choice` with nothing to choose from.
             with suppress(RuleViolation, IndexError):
                 attack(planner)
-        if planner.affords_ladders or planner.focusing_shards:
+        if planner.is_large or planner.focusing_shards:
             with suppress(RuleViolation, IndexError):
                 self._accuse(planner)
         if chance.random() < 0.02:

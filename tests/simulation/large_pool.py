@@ -1,4 +1,4 @@
-"""The same storm and calm in a pool that fails changes by ladders, or is near that size."""
+"""The same storm and calm in a large pool, or one that is near that size."""
 
 from collections import Counter
 
@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from tests.simulation.schedule import Simulation
 from tollgate.base.config import Config
 from tollgate.core.model import Symptom
-from tollgate.core.records import LadderClosed, Planned, Proved, Record
-from tollgate.core.rules import LADDERS_FROM
+from tollgate.core.records import Planned, Record, Rejected
+from tollgate.core.rules import LARGE_FROM
 from tollgate.lab.sim.workers import Job, Run
 
 MOST_CONTROLS = 30
@@ -21,20 +21,22 @@ class LargePool(Simulation):
     def __init__(self, seed: int, policy: str) -> None:
         super().__init__(seed, policy)
         self._bad_rate = max(self._bad_rate, 0.15)
-        # A ladder takes some twenty builds, so they must end faster than in a small pool.
+        # A proof takes some twenty builds, so they must end faster than in a small pool.
         self._jobs_at_once = self._chance.choice((1, 4, 12))
         self._names_tests = self._chance.random() < 0.8
 
     def _draw_config(self, seed: int, policy: str) -> Config:
         config = super()._draw_config(seed, policy)
-        config = replace(config, queue=replace(config.queue, confirm_first=True))
+        config = replace(config, queue=replace(config.queue, confirm_first=seed % 4 == 3))
         declared = replace(config.jobs[0], runs_all_tests=True, selects_tests=False)
         return replace(config, jobs=(declared,)) if seed % 3 == 1 else config
 
     def run(self) -> Counter[str]:
         seen = super().run()
         self.world.check_audit()
-        seen["runs with a verdict by a ladder"] += bool(seen["proved by a ladder"])
+        seen["runs with a verdict on tests"] += bool(
+            seen["rejected for tests"] or seen["rejected for timeout"]
+        )
         return seen
 
     def _note(self, record: Record) -> None:
@@ -46,9 +48,7 @@ class LargePool(Simulation):
                 > MOST_CONTROLS
             ):
                 raise AssertionError(f"controls of change {record.subject} are started without end")
-        elif isinstance(record, LadderClosed):
-            self.world.referee.seen[f"ladder {record.setback}"] += 1
-        elif isinstance(record, Proved):
+        elif isinstance(record, Rejected) and record.control:
             self.world.referee.seen["proved in the storm"] += not self._calm
 
     def _fate(self, run: Run, shard: int) -> tuple[str, str | None]:
@@ -71,8 +71,8 @@ class LargePool(Simulation):
         if self._chance.random() < 0.5:
             super()._resize_pool()
         else:
-            self.world.resize_pool(LADDERS_FROM * self.world.config.shards - self._chance.randint(0, 1))
+            self.world.resize_pool(LARGE_FROM * self.world.config.shards - self._chance.randint(0, 1))
 
 
 class SmallestLargePool(LargePool):
-    POOLS = tuple(LADDERS_FROM * shards for shards in (2, 3, 3))
+    POOLS = tuple(LARGE_FROM * shards for shards in (2, 3, 3))

@@ -7,7 +7,7 @@ import pytest
 from tollgate.base.config import Queue
 from tollgate.core.giving_way import WHY
 from tollgate.core.model import LabelLimit
-from tollgate.core.rules import LADDERS_FROM
+from tollgate.core.rules import LARGE_FROM
 from tollgate.lab.sim import Simulation, sim_config
 from tollgate.lab.workloads.tidy import Recipe
 from tollgate.lab.workloads.workload import MINUTE
@@ -16,13 +16,13 @@ DAY = Recipe("", ((1, 60),), broken=0.1, header={"workers": 800, "components": 1
 
 
 @pytest.mark.parametrize("seed", [0, 1, 2, 5])
-def test_every_promise_holds_as_its_part_crosses_the_size_that_affords_ladders(seed):
+def test_every_promise_holds_as_its_part_crosses_the_size_that_is_large(seed):
     workload, chance, notes = DAY.draw("shared", seed), random.Random(seed), []
     day = Simulation(workload, sim_config(workload, Queue()))
     day.on_record = lambda record: notes.append(getattr(record, "note", ""))
 
     def squeeze():
-        builds = chance.choice([1, 10, LADDERS_FROM - 1, LADDERS_FROM, 200])
+        builds = chance.choice([1, 10, LARGE_FROM - 1, LARGE_FROM, 200])
         day.world.leader.pool_changed(800, day.gate.pauses.machines, LabelLimit(800, builds, ""))
         day.world.leader.give_way(chance.choice([4, 40, 400]))
 

@@ -4,6 +4,7 @@ import pytest
 
 from tests.simulation import schedule
 from tests.simulation.appeals import Appeals
+from tests.simulation.early_verdicts import EarlyVerdicts
 from tests.simulation.large_pool import LargePool, SmallestLargePool
 from tests.simulation.moved_shards import MovedShards
 from tests.simulation.refusing_host import RefusingHost
@@ -19,7 +20,7 @@ LANDMARKS = (
     *(f"rejected for {reason}" for reason in ("tests", "conflict", "parent", "timeout", "unbuildable")),
     *("landed after a failure that selected its tests", "prioritized"),
 )
-LADDER_LANDMARKS = ("proved in the storm", "ladder passed", "ladder dropped", "rejected for timeout")
+LARGE_LANDMARKS = ("proved in the storm", "failed early", "upheld", "rejected for timeout")
 
 
 def play(policy, first, kind=Simulation, option="", but=()):
@@ -54,15 +55,15 @@ def test_the_promises_hold_through_a_storm_and_the_queue_then_drains(policy, fir
 
 @pytest.mark.parametrize("policy", POLICY_NAMES)
 @pytest.mark.parametrize("first", range(0, 2 * SEEDS_PER_TEST, SEEDS_PER_TEST))
-def test_they_hold_in_a_pool_that_fails_changes_by_ladders(policy, first):
+def test_they_hold_in_a_large_pool(policy, first):
     seen = play(policy, first, LargePool, "--large")
-    assert not [landmark for landmark in LADDER_LANDMARKS if not seen[landmark]]
-    assert seen["runs with a verdict by a ladder"] > SEEDS_PER_TEST / 3
+    assert not [landmark for landmark in LARGE_LANDMARKS if not seen[landmark]]
+    assert seen["runs with a verdict on tests"] > SEEDS_PER_TEST / 3
 
 
 @pytest.mark.parametrize("policy", ["scouted", "hostile"])
 @pytest.mark.parametrize("seed", [0, 1, 2, 35, 62])
-def test_they_hold_in_the_smallest_pool_that_has_ladders(policy, seed):
+def test_they_hold_in_the_smallest_large_pool(policy, seed):
     assert simulate(seed, policy, SmallestLargePool)["landed"]
 
 
@@ -92,6 +93,13 @@ def test_they_hold_and_the_queue_drains_on_a_host_that_refuses_some_changes(poli
 def test_they_hold_when_verdicts_are_overturned_and_changes_return(policy):
     seen = play(policy, 0, Appeals, "--appeals")
     assert min(seen[each] for each in ("overturned", "returned", "called_off")) > SEEDS_PER_TEST / 10
+
+
+@pytest.mark.parametrize("policy", ["scouted", "classic", "hostile"])
+def test_every_pending_verdict_ends_though_leaders_die_before_its_confirmation(policy):
+    seen = play(policy, 0, EarlyVerdicts, "--early")
+    landmarks = ("failed early", "upheld", "returned", "new leader while pending")
+    assert min(seen[each] for each in landmarks) > SEEDS_PER_TEST / 10
 
 
 @pytest.mark.parametrize("seed", [1030, 1436])

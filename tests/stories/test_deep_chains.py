@@ -3,9 +3,7 @@
 import pytest
 
 from tests.stories.test_proposals import flaked, passed, withdraw_the_rest
-from tests.stories.timed import RUN, TimedStory
-from tollgate.core import ledger, planner
-from tollgate.core import records as r
+from tollgate.core import ledger
 from tollgate.core.policy import Idle
 
 
@@ -50,23 +48,6 @@ def test_a_new_leader_cancels_the_rest(voided):
     voided.world.step()
     voided.fail_over()
     assert voided.builds("ABCDEF")[0].state == "cancelled"
-
-
-def test_a_trial_with_no_news_is_worked_out_again_only_after_a_while(monkeypatch):
-    gate, looks, trial = TimedStory("classic"), [], planner.Trial
-    gate.approve("A")
-    gate.finish()
-    gate.approve("B", effect="breaks")
-    gate.until(lambda: gate.records(r.LadderOpened))
-    gate.settle()
-    monkeypatch.setattr(planner, "Trial", lambda *given: looks.append(1) or trial(*given))
-    gate.world.step()
-    assert not looks
-    gate.world.time += 0.05 * RUN
-    gate.world.step()
-    assert looks
-    gate.finish()
-    gate.expect(merged="A", failed="B")
 
 
 def test_a_policy_that_hears_of_excused_builds_is_not_made_anew(begin):

@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.stories.test_ladder_rules import fails_as_b
 from tests.stories.timed import HUNG_AT, LARGE, SHARDS, TimedStory
 from tollgate.core.model import Symptom
 
@@ -40,14 +39,16 @@ def test_a_broken_change_ends_whatever_its_job_prints(policy, trouble, workers, 
     gate.the_end()
 
 
-def test_a_ladder_that_comes_to_nothing_is_followed_by_the_plain_proof(policy):
+def test_a_veto_of_the_short_rule_is_followed_by_the_full_proof(policy):
     gate = TimedStory(policy)
-    gate.each_tick = lambda: [
-        fails_as_b(gate, each) for each in gate.ladder_builds if each.subject and each.seats
-    ]
     gate.approve("B", effect="breaks")
+    gate.approve("C")
+    gate.until(
+        lambda: any(each.state == "passed" for each in gate.builds("-B")) or len(gate.builds("-B")) > 4
+    )
+    gate.shard_ends(gate.workers.history[gate.builds("-B")[-1].id][-1], 1, "failed", "B")
     gate.finish(runs=8)
-    assert gate.setbacks("B") == ["sentries_failed"] and not gate.verdict("B").second_failure
+    assert not gate.verdict("B").is_pending
     gate.the_end()
 
 

@@ -13,17 +13,12 @@ def is_of_b(gate: TimedStory, build) -> bool:
 
 
 @pytest.mark.parametrize("flakes", [[0], [2, 3, 4]])
-def test_an_outage_that_fails_every_rung_and_later_flakes_do_not_fail_a_good_change(policy, flakes):
+def test_an_outage_that_fails_every_early_build_and_later_flakes_do_not_fail_a_good_change(policy, flakes):
     gate = TimedStory(policy, named=False)
     gate.approve("B")
     # Only B needs the service so early in a run.
     gate.is_down = lambda build: is_of_b(gate, build)
-    gate.until_open("B")
-    gate.until(
-        lambda: any(
-            each.state == "passed" for each in gate.builds("-B") if each.id > gate.ladder("B").builds[0] - 4
-        )
-    )
+    gate.until(lambda: any(each.state == "passed" for each in gate.builds("-B")))
     ended = max(each.id for each in gate.builds("ZB") if not each.live)
 
     def flakes_now(build) -> bool:
@@ -36,13 +31,14 @@ def test_an_outage_that_fails_every_rung_and_later_flakes_do_not_fail_a_good_cha
     gate.the_end()
 
 
-def test_a_whole_pass_ends_even_a_complete_ladder():
-    gate = TimedStory(Idle)
-    ladder = gate.approve("B", effect="breaks") or gate.accuses("B")
-    gate.until(lambda: ladder.cited)
+def test_a_whole_pass_reopens_even_a_complete_proof():
+    gate = TimedStory(Idle, workers=8 * SHARDS)
+    gate.approve("B", effect="breaks")
+    gate.accuses("B")
+    gate.until(lambda: gate.planner.is_proven(gate.tree("B")))
     lucky = gate.starts("B")
     gate.passes(gate.workers.history[lucky.id][-1])
-    assert gate.setbacks("B") == ["passed"] and not gate.planner.is_proven(gate.tree("B"))
+    assert not gate.planner.is_proven(gate.tree("B"))
 
 
 def fails_five_times_and_is_overtaken(gate: TimedStory) -> int:
@@ -109,7 +105,7 @@ def test_a_slow_pass_raises_a_hangs_limit_once_however_many_timeouts_it_excuses(
 
 
 def test_a_pass_from_before_an_outage_is_not_shown_as_the_fix_of_a_red_main():
-    gate = TimedStory()
+    gate = TimedStory(confirm_first=True)
     gate.approve("B", effect="breaks")
     gate.approve("C")
     gate.until(lambda: any(each.state == "passed" and each.kind == "chain" for each in gate.builds("ZC")))
@@ -121,7 +117,7 @@ def test_a_pass_from_before_an_outage_is_not_shown_as_the_fix_of_a_red_main():
 
 
 def test_a_change_that_passed_before_main_turned_red_is_shown_as_the_fix_once_it_passes_again():
-    gate = TimedStory()
+    gate = TimedStory(confirm_first=True)
     gate.approve("B", effect="breaks")
     gate.approve("C")
     gate.until(lambda: any(each.state == "passed" and each.kind == "chain" for each in gate.builds("ZC")))

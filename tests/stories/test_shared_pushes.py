@@ -56,7 +56,7 @@ def test_one_push_ends_them_all(begin, policy, method, selective):
     gate.world.check_audit()
 
 
-def test_ladders_are_complete_before_their_changes_are_first(policy):
+def test_proofs_are_complete_before_their_changes_are_first(policy):
     gate = TimedStory(policy)
     gate.pause()
     approve_a_mix(gate)
@@ -64,7 +64,7 @@ def test_ladders_are_complete_before_their_changes_are_first(policy):
     gate.resume()
     gate.expect(merged="ABC", failed="XYWV")
     assert len(gate.origin.fence.commits) == 3
-    assert gate.verdict("X").second_failure and gate.verdict("V").second_failure
+    assert gate.verdict("X").last_control and gate.verdict("V").last_control
     gate.finish()
     gate.the_end()
 

@@ -1,4 +1,4 @@
-"""A story in which time passes by itself, in a pool that is large enough for ladders."""
+"""A story in which time passes by itself, in a large pool."""
 
 from collections.abc import Callable
 from functools import reduce
@@ -7,23 +7,24 @@ from typing import Any
 from tests.stories.story import Story
 from tollgate.core import records as r
 from tollgate.core.model import Build, BuildKind, Candidate, Symptom
+from tollgate.core.planner import DECIDES
 from tollgate.core.policy import Idle
-from tollgate.core.rules import LADDERS_FROM
-from tollgate.core.verdicts.ladder_model import Ladder
+from tollgate.core.rules import LARGE_FROM
+from tollgate.core.verdicts import controls
 from tollgate.lab.sim.workers import Job
 
 # All in seconds since a job began. Shard 0 needs a service, and shard 1 holds what a change breaks.
 RUN, SERVICE_AT, FAILS_AT, SILENT_AT, HUNG_AT = 100, 30, 40, 50, 170
 TICK = 2
 SHARDS = 2
-LARGE, SMALL = 100 * SHARDS, LADDERS_FROM * SHARDS - 1
+LARGE, SMALL = 100 * SHARDS, LARGE_FROM * SHARDS - 1
 
 
 class TimedStory(Story):
     """It begins once "Z" has landed, so that the gate knows how long a run takes."""
 
     def __init__(self, policy: Any = "classic", *, workers: int = LARGE, named: bool = True, **settings: Any):
-        super().__init__(policy, workers=workers, shards=SHARDS, **{"confirm_first": True} | settings)
+        super().__init__(policy, workers=workers, shards=SHARDS, **settings)
         # What a job calls a test that it has failed.
         self.name_of: Callable[[Build, str], str | None] = lambda build, test: test if named else None
         # Whether the service fails a job of this build that asks now.
@@ -85,7 +86,7 @@ class TimedStory(Story):
     def until(self, condition: Callable[[], object], *, runs: float = 20) -> None:
         deadline = self.age + runs * RUN
         while not condition():
-            assert self.age < deadline, f"still waiting after {runs} runs: {self.world.state.ladders}"
+            assert self.age < deadline, f"still waiting after {runs} runs"
             self.tick()
 
     def goes_on(self, seconds: float) -> None:
@@ -94,7 +95,10 @@ class TimedStory(Story):
             self.tick()
 
     def finish(self, *, runs: float = 20) -> None:
-        self.until(lambda: not (self.world.state.queue or self.workers.jobs), runs=runs)
+        world = self.world
+        self.until(
+            lambda: not (world.state.queue or self.workers.jobs or world.referee.pending.open), runs=runs
+        )
 
     def hears_appeals_in_time(self) -> None:
         while self.world.state.appeals:
@@ -118,11 +122,11 @@ class TimedStory(Story):
         self.planner.land([build])
         self.settle()
 
-    def accuses(self, names: str) -> Ladder:
-        """Suspects that tree from now on, and returns once its first failure has opened a ladder."""
+    def accuses(self, names: str) -> None:
+        """Suspects that tree from now on, and returns at its first failure."""
         self._accused = self.tree(names)
         self._keep_suspecting()
-        return self.until_open(names[-1])
+        self.until(lambda: self.planner.failures(self.tree(names)))
 
     def _keep_suspecting(self) -> None:
         if self._accused and not self._accused.void and self._accused is not self.world.state.root:
@@ -131,13 +135,17 @@ class TimedStory(Story):
 
     # What can be seen.
 
-    def ladder(self, name: str) -> Ladder | None:
-        ladders = map(self.world.state.ladders.get, self.change(name).candidates)
-        return max(filter(None, ladders), key=lambda each: each.opened_index, default=None)
+    def until_on_trial(self, name: str) -> None:
+        """Until one of its trees has failed, and has a control under way."""
 
-    def until_open(self, name: str) -> Ladder:
-        self.until(lambda: (ladder := self.ladder(name)) and ladder.is_open)
-        return self.ladder(name)
+        def is_on_trial() -> bool:
+            state = self.world.state
+            trees = (
+                state.candidates[each.candidate] for each in state.builds_of(self.change(name)) if each.reason
+            )
+            return any(each.live for tree in trees if not tree.void for each in controls.of(state, tree))
+
+        self.until(is_on_trial)
 
     def about(self, name: str, kind: type[r.Record]) -> list[Any]:
         """The records of that kind about the change, or about any of its candidates."""
@@ -150,12 +158,9 @@ class TimedStory(Story):
         ]
 
     @property
-    def ladder_builds(self) -> list[Build]:
-        """The live ones."""
-        return [each for each in self.world.state.live() if each.is_of_ladder]
-
-    def setbacks(self, name: str) -> list[str]:
-        return [each.setback for each in self.about(name, r.LadderClosed)]
+    def trial_builds(self) -> list[Build]:
+        """The live controls, and the live builds that are expected to fail."""
+        return [each for each in self.world.state.live() if each.subject or each.why == DECIDES]
 
     def verdict(self, name: str) -> r.Rejected:
         (rejected,) = self.about(name, r.Rejected)

@@ -27,7 +27,6 @@ from tollgate.core.state import BUILD_ID_GAP, State
 from tollgate.core.verdicts import apply_doubt, ci_losses
 from tollgate.core.verdicts import lost_builds as losses
 from tollgate.core.verdicts.hangs import Passes
-from tollgate.core.verdicts.ladder_model import Ladder
 from tollgate.core.verdicts.passes_owed import NOTHING_OWED
 
 
@@ -136,15 +135,8 @@ def apply(state: State, record: r.Record) -> None:
             apply_appeals.called_off(state, record)
         case r.AppealDropped():
             apply_appeals.dropped(state, record)
-        case r.LadderOpened():
-            _open_ladder(state, record)
-        case r.Witnessed():
+        case r.LadderOpened() | r.Witnessed() | r.Proved() | r.LadderClosed():
             pass
-        case r.Proved():
-            state.ladders[record.candidate].cited = record.cited
-        case r.LadderClosed():
-            ladder = state.ladders[record.candidate]
-            ladder.cited, ladder.setback = None, record.setback
         case r.Arrived():
             # The move of main that would void them may be lost in a crash, and then be undone.
             tops = state.changes[record.change].candidates
@@ -346,16 +338,10 @@ def _void(state: State, tops: Iterable[int], why: str) -> None:
                 candidate.void = why
                 if candidate.builds:
                     _upset_builds(state, candidate)
-                if candidate.id in state.ladders:
-                    _drop_ladder(state, candidate.id)
 
 
 def _upset_builds(state: State, candidate: Candidate) -> None:
     state.indexes.upset_builds |= state.live_builds.intersection(candidate.builds)
-
-
-def _drop_ladder(state: State, candidate: int) -> None:
-    state.indexes.ladders_dropped += state.ladders.pop(candidate, None) is not None
 
 
 def _set_tree(state: State, candidate: Candidate, tree: str | None) -> None:
@@ -389,8 +375,6 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     if state.confirmed and state.confirmed.last_change == id:
         state.confirmed = None
     apply_doubt.change_left(state, id)
-    for candidate in change.candidates:
-        _drop_ladder(state, candidate)
     # While a restore catches up, its own orders must not seem newer than the origin's.
     if change.urgent and urgency.drop_needless(state) and state.known_below is None:
         apply_orders.note_order(state)
@@ -564,23 +548,9 @@ def _plan(state: State, record: r.Planned) -> None:
     candidate.builds.append(build.id)
     if build.change is not None:
         state.changes[build.change].builds.append(build.id)
-    if build.is_shared_sentry:
-        for ladder in state.ladders.values():
-            if ladder.is_open and not ladder.setup.short:
-                ladder.builds.append(build.id)
-    elif build.is_of_ladder:
-        state.ladders[state.suspect_of(build)].builds.append(build.id)
     state.live_builds.add(build.id)
     state.next_build = build.id + 1
     _count_attempt(state, build)
-
-
-def _open_ladder(state: State, record: r.LadderOpened) -> None:
-    ladder = Ladder(setup=record.setup, opened_at=record.at, opened_index=state.index)
-    if before := state.ladders.get(record.candidate):
-        ladder.tries = before.whole_tries
-        ladder.setbacks = before.setbacks + (before.setback != "dropped" and not before.setup.short)
-    state.ladders[record.candidate] = ladder
 
 
 def _count_attempt(state: State, build: Build) -> None:

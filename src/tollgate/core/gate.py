@@ -146,10 +146,12 @@ class Gate:
         for build in state.live():
             if not configured:
                 ledger.cancel(build, "the job definitions or the merge method changed")
+            elif build.is_of_ladder:
+                ledger.cancel(build, "this release proves a failure by whole builds alone")
             elif build.state == "running":
                 # The last leader may have stored a result, and not what follows from it.
                 self._settle(build)
-            elif build.kind == "scout" and not build.is_of_ladder:
+            elif build.kind == "scout":
                 ledger.cancel(build, "the leader changed before it started")
             elif broken := state.candidates[build.candidate].broken:
                 ledger.fail(build, broken)
@@ -157,7 +159,6 @@ class Gate:
                 # Workers begin before their seats are on record, and no build may start twice.
                 ledger.cancel(build, "the leader changed before it started")
         ledger.cancel_void(look_at_all=True)
-        self.planner.ladders.cancel_strays()
         for build in state.live():
             if build.state == "waiting" and build.attempt:
                 ledger.dispatch(build)
@@ -604,7 +605,6 @@ class Gate:
         fresh, self._noted = self._ledger.records[self._noted :], len(self._ledger.records)
         if not fresh:
             return
-        self.planner.ladders.observe([each for each in fresh if type(each) not in r.OF_MERGES])
         for record in fresh:
             if not is_about_a_probe(self.state, record):
                 self._unobserved.append(record)
@@ -653,7 +653,6 @@ class Gate:
         if self._archived:
             self._ledger.write(self._unrevised(self._archived))
             self._archived = None
-        planner.ladders.step()
         trial_due = None if self._config.ci else self._outside_losses.step()
         if not self.pauses.may_build:
             return [trial_due]
@@ -673,7 +672,6 @@ class Gate:
             main_due,
             outage_due,
             planner.resume_suspects(),
-            planner.ladders.step(),
             self._right_of_way.enforce(),
         ]
 
@@ -802,6 +800,4 @@ class Gate:
 
 
 def _needs_another_pass(record: r.Record) -> bool:
-    return isinstance(record, r.Rejected | r.Proved | r.LadderClosed) or (
-        isinstance(record, r.BuildEnded) and record.state == "failed"
-    )
+    return isinstance(record, r.Rejected) or (isinstance(record, r.BuildEnded) and record.state == "failed")

@@ -26,7 +26,6 @@ class Indexes:
         self.excused: list[Build] = []
         # The root's builds that test main, with what its list of builds was like then.
         self.tests_of_main: tuple[tuple[int, ...], list[Build]] = ((), [])
-        self.ladders_dropped = 0
         # By commit, the changes that have ended.
         self.ended: dict[str, set[int]] = {}
         # By candidate, what earlier walks towards the root have found. See `State.runs`.

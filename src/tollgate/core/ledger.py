@@ -16,7 +16,6 @@ from tollgate.core.rules import RuleViolation
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, proof
 from tollgate.core.verdicts import lost_builds as losses
-from tollgate.core.verdicts.looks import Looks
 from tollgate.core.verdicts.order import Order
 
 # A build that is lost this often is retried ever more slowly.
@@ -50,14 +49,11 @@ class Ledger:
         self.probe_news = 0
         # By build, oldest first: since when it has waited for workers. Spare builds are left out.
         self.unplaced: dict[int, float] = {}
-        self.looks = Looks(state)
         self._delayed: list[tuple[float, int]] = []
         # During an outage: the builds that will be dispatched once it is over.
         self._held: dict[int, None] | None = None
         # The subject of each live control, and the subjects whose controls may no longer be needed.
-        self._subjects = {
-            build.id: build.subject for build in state.live() if build.subject and not build.is_of_ladder
-        }
+        self._subjects = {build.id: build.subject for build in state.live() if build.subject}
         self._unsettled: set[int | None] = set(self._subjects.values())
         # The void builds that are yet to be cancelled, each with the reason.
         self._doomed: dict[int, str] = {}
@@ -81,13 +77,12 @@ class Ledger:
         self.records.append(record)
         if type(record) in r.OF_MERGES:
             return
-        self.looks.observe(record)
         if isinstance(record, (r.ShardEnded, r.BuildEnded)):
             self.probe_news += self.state.builds[record.build].purpose == "partner"
         match record:
             case r.Planned():
                 self.workers_wanted += _workers_wanted(self.state.builds[record.build])
-                if record.subject and not self.state.builds[record.build].is_of_ladder:
+                if record.subject:
                     self._subjects[record.build] = record.subject
             case r.Started():
                 self.unplaced.pop(record.build, None)
@@ -261,7 +256,7 @@ class Ledger:
                 build.only,
                 self._timeout_factor(build),
                 prefer,
-                is_hint=build.job_kind == "scout" and not build.is_of_ladder,
+                is_hint=build.job_kind == "scout",
                 failed_shard=failures[-1].shard if failures else None,
                 focus=build.focus,
                 may_be_deadly=losses.may_be_deadly(self.state, candidate),

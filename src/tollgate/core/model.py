@@ -469,11 +469,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
 
     @property
     def is_of_ladder(self) -> bool:
+        """Only in formats 5 and 6."""
         return self.purpose in ("ladder", "sentry")
-
-    @property
-    def is_shared_sentry(self) -> bool:
-        return self.purpose == "sentry" and self.subject is None
 
     @property
     def is_short(self) -> bool:

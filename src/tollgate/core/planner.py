@@ -18,15 +18,13 @@ from tollgate.core.refusals import Refusals
 from tollgate.core.state_view import StateView
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.control_planner import ControlPlanner
-from tollgate.core.verdicts.ladder_planner import LadderPlanner
 from tollgate.core.verdicts.order import Order
 from tollgate.core.verdicts.short import ShortRule, Starts
-from tollgate.core.verdicts.tally import unstuck
 from tollgate.core.verdicts.trial import PROMPT_TRIES, Needs, Trial
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
 RECORDS_PER_PASS = 1000
-# The plain proof of a suspect that holds up more changes than this does not wait for its first control.
+# The full proof of a suspect that holds up more changes than this does not wait for its first control.
 HURRY_FROM = 16
 # It also starts spare builds, while more than one in so many workers is free.
 SPARES_FROM = 10
@@ -49,7 +47,6 @@ class Planner:
         self._may_be_early = not (config.queue.confirm_first or config.ci)
         # The core's own. A policy has `suspect`.
         self.controls = ControlPlanner(ledger, pauses, config.shards)
-        self.ladders = LadderPlanner(ledger, pauses, config.shards)
         self.hand_merges = HandMerges(ledger, has_forge=bool(config.forge))
         self._pass_began = 0
         self.refusals = Refusals(ledger, pauses)
@@ -116,12 +113,8 @@ class Planner:
         return rules.verdict(self._state, candidate, self.bar) is not None
 
     @property
-    def affords_ladders(self) -> bool:
-        return self.capacity >= rules.LADDERS_FROM
-
-    def needs_ladder(self, candidate: Candidate) -> bool:
-        """Whether its verdict rests on a ladder, which makes any further failures needless."""
-        return rules.needs_ladder(self._state, candidate, self.bar)
+    def is_large(self) -> bool:
+        return self.capacity >= rules.LARGE_FROM
 
     def may_carry(self, change: Change, carried: Change) -> bool:
         """In a pause, the pass of an ordinary change can't land an urgent one."""
@@ -195,38 +188,22 @@ class Planner:
 
         Call it for as long as the change is expected to fail, and before any `start` on the candidate.
         With `copies`, it keeps that many controls running whenever one is needed.
-        A ladder opens at the second failure of this very tree, or if a defect `is_likely` at the first.
+        A large pool starts many at the second failure of this very tree, or at once if a defect `is_likely`.
         Returns when to call it again, if it has put something off.
         """
-        state, looks, index = self._state, self._ledger.looks, self._state.index
-        rules.check_start(state, candidate, "chain", (), self.shards)
-        # Once it has a ladder, neither its likelihood nor the pool's size matters.
-        has_ladder = self.ladders.serves(candidate)
-        if has_ladder and (until := looks.lasts_until(candidate, copies, self.now)):
-            return until
-        due = self._try(candidate, priority, copies, is_likely=is_likely)
-        if has_ladder and state.index == index and not self._waiting(candidate):
-            looks.note(candidate, copies, self.now, due)
-        return due
-
-    def _waiting(self, suspect: Candidate) -> list[Build]:
-        builds = (*controls.of(self._state, suspect), *self._state.chain_builds(suspect))
-        return [build for build in builds if build.state == "waiting"]
-
-    def _try(
-        self, candidate: Candidate, priority: int, copies: int | None, *, is_likely: bool
-    ) -> float | None:
         state = self._state
+        rules.check_start(state, candidate, "chain", (), self.shards)
         self._put_off.pop(candidate.id, None)
         failed = self.failures(candidate)
         if candidate.broken or state.passed(candidate) or rules.is_unbuildable(failed):
             return None
-        for build in self._waiting(candidate):
+        for build in (*controls.of(state, candidate), *state.chain_builds(candidate)):
             if build.priority > priority:
                 self.prioritize(build, priority)
-        early = self._start_for_short_rule(candidate, priority, is_likely=is_likely)
-        needs = self._needs(candidate, failed, priority, is_likely=is_likely, is_early=bool(early))
-        if needs.next_round_at or early:
+        starts = self._start_for_short_rule(candidate, priority, is_likely=is_likely)
+        is_early = bool(starts) and self._may_fail_early(candidate)
+        needs = self._needs(candidate, failed, is_early=is_early)
+        if needs.next_round_at or is_early:
             # The copies of one round would count once.
             copies = 1
         due = self._start_controls(candidate, needs, priority, copies) if needs.controls_first else None
@@ -234,20 +211,23 @@ class Planner:
             self.start(candidate, "chain", priority, DECIDES)
         if not needs.controls_first:
             due = self._start_controls(candidate, needs, priority, copies)
-        if due := min(filter(None, [due, needs.next_round_at, early and early.wake_at]), default=None):
+        if due := min(filter(None, [due, needs.next_round_at, starts and starts.wake_at]), default=None):
             self._put_off[candidate.id] = (due, priority, copies, is_likely)
         return due
 
-    def _start_for_short_rule(self, suspect: Candidate, priority: int, *, is_likely: bool) -> Starts | None:
-        """None if the full proof is expected to come first."""
+    def _may_fail_early(self, suspect: Candidate) -> bool:
         state = self._state
-        is_last = suspect.change == state.queue[-1]
-        if is_last or not (
-            state.trend.median_run_seconds and rules.may_use_short_rule(state, suspect, self.bar)
-        ):
+        return suspect.change != state.queue[-1] and rules.may_use_short_rule(state, suspect, self.bar)
+
+    def _start_for_short_rule(self, suspect: Candidate, priority: int, *, is_likely: bool) -> Starts | None:
+        """Its builds count towards the full proof too, so they also start if that must come first."""
+        state = self._state
+        if not (self.is_large and state.trend.median_run_seconds):
             return None
         order = Order.of(state, suspect)
         rule = ShortRule(order, self.now)
+        # A second try at a hang would cost a whole limit.
+        is_likely = is_likely or any(each.reason == "timeout" for each in order.failures)
         if not (is_likely or len(order.failures) >= PROMPT_TRIES) or rule.is_vetoed:
             return None
         starts = rule.starts()
@@ -257,40 +237,16 @@ class Planner:
             self.controls.start_round(suspect, priority, starts.controls)
         return starts
 
-    def _needs(
-        self, suspect: Candidate, failed: Sequence[Build], priority: int, *, is_likely: bool, is_early: bool
-    ) -> Needs:
-        """Opens a ladder if one is due, and says what else its verdict needs."""
-        state, ladders = self._state, self.ladders
-        if ladders.serves(suspect) and not self.needs_ladder(suspect):
-            ladders.close(suspect.id, "dropped")
-        if not self.needs_ladder(suspect):
-            in_a_hurry = not is_early and (
-                self.affords_ladders or self.controls.holds_up(suspect) > HURRY_FROM
-            )
-            trial = Trial(Order.of(state, suspect), failed, self.now)
-            has_room = self.room > self.capacity // SPARES_FROM
-            is_cramped = self.capacity < SIDE_BY_SIDE_FROM
-            return trial.needs(
-                in_a_hurry=in_a_hurry, has_ladder=False, has_room=has_room, is_cramped=is_cramped
-            )
-        if not ladders.serves(suspect):
-            order = Order.of(state, suspect)
-            # A second try at a hang would cost a whole limit.
-            is_likely = is_likely or any(each.reason == "timeout" for each in order.failures)
-            if len(order.failures) < (1 if is_likely else PROMPT_TRIES) or not ladders.may_open(suspect):
-                return self._before_ladder(suspect, order)
-            ladders.open(suspect, order.failures, priority)
-        ladder = state.ladders[suspect.id]
-        trial = Trial(Order.of(state, suspect, ladder.opened_index), failed, self.now)
-        return trial.needs(in_a_hurry=True, has_ladder=True)
-
-    def _before_ladder(self, suspect: Candidate, order: Order) -> Needs:
-        is_worth_a_try = len(order.failures) < PROMPT_TRIES or any(b.state == "passed" for b in order.tries)
-        builds = int(is_worth_a_try and not unstuck(order.tries, order.tries))
-        # A control tells early whether main is red.
-        is_wanted = order.failures and suspect.parent == self._state.root_id and not order.passed_controls
-        return Needs(builds, sum(each.live for each in order.controls), int(bool(is_wanted)), self.now)
+    def _needs(self, suspect: Candidate, failed: Sequence[Build], *, is_early: bool) -> Needs:
+        """For the full proof. If that is expected to follow the verdict, nothing is spent on haste."""
+        order = Order.of(self._state, suspect)
+        in_a_hurry = not is_early and (self.is_large or self.controls.holds_up(suspect) > HURRY_FROM)
+        return Trial(order, failed, self.now).needs(
+            in_a_hurry=in_a_hurry,
+            has_copies=in_a_hurry and self.is_large and len(order.failures) >= PROMPT_TRIES,
+            has_room=self.room > self.capacity // SPARES_FROM,
+            is_cramped=self.capacity < SIDE_BY_SIDE_FROM,
+        )
 
     def _start_controls(
         self, candidate: Candidate, needs: Needs, priority: int, copies: int | None

@@ -23,8 +23,8 @@ from tollgate.core.model import (
     ShardResult,
     Symptom,
 )
+from tollgate.core.old_ladders import Cited, Setback, Setup, Witness
 from tollgate.core.thresholds import Thresholds
-from tollgate.core.verdicts.ladder_model import Cited, Setback, Setup, Witness
 
 # Of records, snapshots and archive rows. Raise it, with a migration, when an old one would be misread.
 FORMAT = 7
@@ -181,7 +181,7 @@ class Rejected(Fact, frozen=True):
     first_failure: int | None = None
     # Another pass without the change, which ended after `build`.
     last_control: int | None = None
-    # Set if a ladder proved it: the failure that followed `control`. Only in format 5 is that not `build`.
+    # Only in formats 5 and 6, if a ladder proved it: the failure that followed `control`.
     second_failure: int | None = None
     # It rests on tests, and on whole builds' results alone. Before format 6 names and silences counted too.
     whole_results: bool = False
@@ -211,7 +211,7 @@ class Lapsed(Fact, frozen=True):
 
 
 class LadderOpened(Fact, frozen=True):
-    """The builds that are then planned for it with the purpose `ladder` or `sentry` belong to it."""
+    """Only in formats 5 and 6, as are the next three, and builds with the purpose `ladder` or `sentry`."""
 
     candidate: int
     setup: Setup

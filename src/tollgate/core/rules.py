@@ -23,16 +23,11 @@ from tollgate.core.model import (
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, outages, proof, short
 from tollgate.core.verdicts import lost_builds as losses
-from tollgate.core.verdicts.ladder_model import Ladder
-from tollgate.core.verdicts.order import Order, passes_and_fails
+from tollgate.core.verdicts.order import Order
 from tollgate.core.verdicts.proof import Proof
 
-# A pool that can run so many builds at once tries a suspect by a ladder.
-LADDERS_FROM = 40
-# Or so many, if failures name nothing. Blame is then unsure, and wrong suspects would fill a smaller pool.
-NAMELESS_LADDERS_FROM = 100
-# Once a policy has given so many up, or a red main has ended them, a tree gets the plain proof.
-MOST_LADDERS = 2
+# A pool that can run so many builds at once starts many for a suspect, side by side.
+LARGE_FROM = 40
 # Retries avoid the machine of the last timeout. So after this many, the pool has no other to offer.
 TIMEOUTS_ON_ONE_MACHINE = 6
 
@@ -167,15 +162,15 @@ def _step(
 def _flakes(state: State, landing: Candidate) -> list[Build]:
     """Its failures that its landing may show to have been flakes, or an outage's."""
     failed = (each for each in state.chain_builds(landing) if each.failure)
-    return [each for each in failed if not (each.excused or each.is_of_ladder)]
+    return [each for each in failed if not each.excused]
 
 
 def _may_be_excused(state: State, found: "Verdict", flakes: Sequence[Build]) -> bool:
-    """Such a verdict waits for the landing. Only the plain proof is weighed by the known rate of flakes."""
+    """Such a verdict waits for the landing. Only the full proof is weighed by the known rate of flakes."""
     if not ((found.proof or found.grounds) and flakes):
         return False
     struck = (each for flake in flakes for each in outages.struck_with(state, flake))
-    is_rate_known = not found.proof or found.proof.by_ladder or all(each.flaked for each in flakes)
+    is_rate_known = not found.proof or all(each.flaked for each in flakes)
     return not is_rate_known or any(each.change == found.build.change for each in struck)
 
 
@@ -244,34 +239,9 @@ class Verdict(NamedTuple):
             cited = Rejection(change, build.id, passes[0], whole_results=True, is_pending=True)
             return replace(cited, failures=failures, controls=passes)
         if self.proof:
-            first, control, _, last, by_ladder = self.proof
-            second = build.id if by_ladder else None
-            return Rejection(change, build.id, control.id, "", first.id, last.id, second, whole_results=True)
+            first, control, _, last = self.proof
+            return Rejection(change, build.id, control.id, "", first.id, last.id, whole_results=True)
         return Rejection(change, build.id, note=build.note if build.reason in ("conflict", "refused") else "")
-
-
-def _affords_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
-    if not LADDERS_FROM <= capacity < NAMELESS_LADDERS_FROM:
-        return capacity >= LADDERS_FROM
-    own = state.builds_of(state.changes.get(suspect.change or 0, suspect))
-    return bool(state.flaky_tests) or any(each.named_at or each.silent_index for each in own)
-
-
-def _was_the_last(ended: Ladder) -> bool:
-    """What voided it may void the next too. The plain proof keeps what has been shown, and must end."""
-    return ended.void_tries > 0 or ended.whole_tries >= MOST_LADDERS
-
-
-def needs_ladder(state: State, suspect: Candidate, bar: Bar) -> bool:
-    """If not, it gets the plain proof."""
-    if bar.may_be_early:
-        return False
-    # A whole pass may mean that one outage failed all of a ladder's rungs.
-    if passes_and_fails(state, suspect):
-        return False
-    if (ladder := state.ladders.get(suspect.id)) and not ladder.setback:
-        return True
-    return _affords_ladder(state, suspect, bar.capacity) and not (ladder and _was_the_last(ladder))
 
 
 def verdict_by(state: State, failed: Build, bar: Bar) -> Verdict | None:
@@ -281,7 +251,7 @@ def verdict_by(state: State, failed: Build, bar: Bar) -> Verdict | None:
 
 
 def may_use_short_rule(state: State, suspect: Candidate, bar: Bar) -> bool:
-    return bar.may_be_early and bar.capacity >= LADDERS_FROM and short.may_fail_early(state, suspect)
+    return bar.may_be_early and bar.capacity >= LARGE_FROM and short.may_fail_early(state, suspect)
 
 
 def verdict(state: State, head: Candidate, bar: Bar, test: str | None = None) -> Verdict | None:
@@ -298,16 +268,9 @@ def verdict(state: State, head: Candidate, bar: Bar, test: str | None = None) ->
         is_confirmed = all(losses.is_confirmed(state, build, bar.machines) for build in aborted)
         return Verdict(aborted[0]) if is_confirmed and state.health == "green" else None
     failed.sort(key=lambda each: (each.failure and each.failure.test) != test)
-    ladder = state.ladders.get(head.id)
-    if not needs_ladder(state, head, bar):
-        found = proof.find(order := Order.of(state, head), failed, by_ladder=False)
-        if not found and may_use_short_rule(state, head, bar):
-            return _by_short_rule(order, head, failed, bar.now)
-    elif ladder and ladder.cited:
-        found = proof.find(Order.of(state, head, ladder.opened_index), failed, by_ladder=True)
-    else:
-        return None
-    return Verdict(found.deciding, found) if found else None
+    if found := proof.find(order := Order.of(state, head), failed):
+        return Verdict(found.deciding, found)
+    return _by_short_rule(order, head, failed, bar.now) if may_use_short_rule(state, head, bar) else None
 
 
 def _by_short_rule(order: Order, head: Candidate, failed: Sequence[Build], now: float) -> Verdict | None:

@@ -26,7 +26,6 @@ from tollgate.core.thresholds import Thresholds
 from tollgate.core.trend import Trend
 from tollgate.core.verdicts.doubt import Doubt, Outage
 from tollgate.core.verdicts.hangs import Passes
-from tollgate.core.verdicts.ladder_model import Ladder
 from tollgate.core.verdicts.loss_rate import LossRate
 from tollgate.core.verdicts.passes_owed import MOST_PASSES, NOTHING_OWED, PassesOwed
 from tollgate.core.verdicts.tally import Tally, tally
@@ -103,9 +102,6 @@ class State(Struct, kw_only=True, dict=True):
     passes: dict[int, Passes] = field(default_factory=dict)
     # For the last commits that were failed by a timeout: the patience that they get if approved again.
     patience: dict[str, int] = field(default_factory=dict)
-
-    # By candidate, for as long as it is not void.
-    ladders: dict[int, Ladder] = field(default_factory=dict)
 
     # By failed change, oldest first. Each keeps its change out of the archive, though not that one's builds.
     appeals: dict[int, Appeal] = field(default_factory=dict)
@@ -305,7 +301,7 @@ class State(Struct, kw_only=True, dict=True):
         """The waiting and running builds, oldest first."""
         return [*map(self.builds.__getitem__, sorted(self.live_builds))]
 
-    def builds_of(self, owner: Candidate | Change | Ladder) -> list[Build]:
+    def builds_of(self, owner: Candidate | Change) -> list[Build]:
         return [*filter(None, map(self.builds.get, owner.builds))] if owner.builds else []
 
     def chain_builds(self, candidate: Candidate) -> Sequence[Build]:

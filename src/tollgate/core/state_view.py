@@ -6,7 +6,6 @@ from typing import Protocol
 from tollgate.core.model import Build, Candidate, Change, Health, Landing
 from tollgate.core.trend import Trend
 from tollgate.core.verdicts.doubt import Doubt
-from tollgate.core.verdicts.ladder_model import Ladder
 
 
 class StateView(Protocol):
@@ -32,8 +31,6 @@ class StateView(Protocol):
     def builds(self) -> Mapping[int, Build]: ...
     @property
     def live_builds(self) -> Set[int]: ...
-    @property
-    def ladders(self) -> Mapping[int, Ladder]: ...
     @property
     def next_build(self) -> int: ...
     @property

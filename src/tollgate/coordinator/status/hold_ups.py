@@ -61,7 +61,7 @@ class HoldUps:
 
     def _find_first(self) -> HoldUp | None:
         state = self._gate.state
-        in_turn = [each for each in state.live() if each.subject and not each.is_of_ladder]
+        in_turn = [each for each in state.live() if each.subject]
         for ahead, id in enumerate(state.queue[:MOST_CHANGES]):
             change = state.changes[id]
             own = [each for each in state.builds_of(change) if each.live and each.kind == "chain"]

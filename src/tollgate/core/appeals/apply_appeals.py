@@ -184,24 +184,17 @@ def upheld(state: State, record: r.Upheld) -> None:
     appeal.suspect = None
     state.indexes.note_appeal(change.id, appeal)
     confirmed = [change]
-    while confirmed:
-        (parent := confirmed.pop()).confirmation = "confirmed"
-        for child in (id for id in state.appeals[parent.id].children if id in state.appeals):
+    for each in confirmed:
+        each.confirmation = "confirmed"
+        for child in (id for id in state.appeals[each.id].children if id in state.appeals):
             parents = filter(None, map(state.changes.get, state.appeals[child].parents))
-            if state.changes[child].confirmation == "pending" and not any(map(_has_failed_early, parents)):
+            if state.changes[child].failed_early and not any(map(_has_failed_early, parents)):
                 state.changes[child].failed_early = False
                 confirmed.append(state.changes[child])
-    _close_unwanted(state, appeal)
-
-
-def _close_unwanted(state: State, confirmed: Appeal) -> None:
-    """A child with no pull request could have returned only while its parent's verdict was pending."""
-    children = list(confirmed.children)
-    while children:
-        if appeal := state.appeals.get(id := children.pop()):
-            if is_returnable(state.changes[id]) or state.changes[id].no_return:
-                children += appeal.children
-            else:
+    # With no pull request, it could have returned only while it was pending. So could those that wait for it.
+    for each in confirmed:
+        if not each.pull and (unwanted := state.appeals.get(each.id)):
+            for id in unwanted.children if each is change else [each.id]:
                 close(state, id)
 
 

@@ -50,7 +50,7 @@ class PendingProof:
         id = self._change.id
         if why := self._obstacle():
             return r.Lapsed(now, id, why)
-        if not self._appeal.opening and (found := proof.find(self._order, self._failed, by_ladder=False)):
+        if not self._appeal.opening and (found := proof.find(self._order, self._failed)):
             return r.Upheld(
                 now, id, found.first.id, found.control.id, found.deciding.id, found.last_control.id
             )
@@ -73,7 +73,7 @@ class PendingProof:
         if (rested_at := self._rested_at(now)) > now:
             return Wanted([], rested_at)
         trial = Trial(self._order, self._failed, now)
-        needs = trial.needs(in_a_hurry=False, has_ladder=False, is_cramped=is_cramped)
+        needs = trial.needs(in_a_hurry=False, is_cramped=is_cramped)
         lacking, wakes = max(0, needs.controls - needs.serving), [needs.next_round_at]
         if lacking and needs.controls_at > now:
             lacking, wakes = 0, [*wakes, needs.controls_at]

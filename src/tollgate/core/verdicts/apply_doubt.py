@@ -99,25 +99,12 @@ def _recover(state: State, sound_from: int) -> None:
 
 
 def _excuse(state: State, started_before: int) -> None:
-    spared = _unlike_main(state)
     for build in state.builds.values():
         ran_then = 0 < build.started_index < started_before and (
             build.live or build.ended_index > state.doubt.since
         )
-        if ran_then and build.state != "passed" and build.id not in spared:
+        if ran_then and build.state != "passed":
             _mark(state, build)
-
-
-def _unlike_main(state: State) -> set[int]:
-    """The builds of ladders whose failure main does not show. Each would take a run to repeat, or an hour."""
-    tests = [each for each in controls.of_main(state) if each.started_index >= state.doubt.since]
-    return {
-        each.id
-        for id, ladder in state.ladders.items()
-        if ladder.may_outlast_red_main and not (ladder.setback or any(map(ladder.told_by, tests)))
-        for each in state.builds_of(state.candidates[id])
-        if each.kind != "main" and (each.live or ladder.told_by(each))
-    }
 
 
 def tree_passed(state: State, candidate: Candidate, passed: Build, *, shows_flakes: bool = True) -> None:

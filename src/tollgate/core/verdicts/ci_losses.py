@@ -84,7 +84,7 @@ def must_repeat(state: State, build: Build) -> bool:
     run = build.ci
     if not (run and build.kind == "main" and build.live and run.has_passed and not run.earlier):
         return False
-    is_control = bool(build.subject or build.is_of_ladder)
+    is_control = bool(build.subject)
     return is_control or any(has_lost_a_run(state, state.changes[id]) for id in state.queue)
 
 

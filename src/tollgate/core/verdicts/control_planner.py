@@ -44,7 +44,7 @@ class ControlPlanner:
                 return now
             # After an outage every suspect would otherwise wait a run of its own once it is the head.
             rest = min(REST_PER_ROUND * len(rounds), 1) * state.trend.median_run_seconds
-            is_affordable = rest and self._pauses.workers // self._shards >= rules.LADDERS_FROM
+            is_affordable = rest and self._pauses.workers // self._shards >= rules.LARGE_FROM
             return min(max(each.ended_at or 0 for each in failed), now) + rest if is_affordable else None
         if not (failures := state.doubt.failing.get(suspect.change or 0)):
             return now

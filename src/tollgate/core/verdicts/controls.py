@@ -15,15 +15,14 @@ from tollgate.core.state import State
 LONGER_LIMIT_FROM = 1.5
 
 
-def of(state: State, suspect: Candidate, since: int | None = None) -> list[Build]:
-    """Its controls, oldest first, that began after this record. By default, after main was last red."""
-    since = state.blame_from if since is None else since
+def of(state: State, suspect: Candidate) -> list[Build]:
+    """Its controls, oldest first, that began after main was last red."""
     return [
         build
         for build in state.builds_of(state.candidates[suspect.parent or 0])
         if build.subject == suspect.change
         and build.purpose == "control"
-        and (build.state == "waiting" or build.started_index > since)
+        and (build.state == "waiting" or build.started_index > state.blame_from)
     ]
 
 
@@ -104,8 +103,6 @@ def is_needed(state: State, control: Build) -> bool:
     suspect = state.child(ahead, change.id)
     if suspect is None or suspect.broken or state.passed(suspect):
         return False
-    if (ladder := state.ladders.get(suspect.id)) and not ladder.setback:
-        return True
     return any(each.live or each.binds or each.aborted_on for each in state.chain_builds(suspect))
 
 
@@ -118,5 +115,4 @@ def may_decide(state: State, control: Build) -> bool:
     is_open = (
         control.state == "failed" and not control.excused and not state.candidates[control.candidate].void
     )
-    ladder = state.ladders.get(state.suspect_of(control))
-    return control.state == "passed" or is_open or bool(ladder and not ladder.setback)
+    return control.state == "passed" or is_open

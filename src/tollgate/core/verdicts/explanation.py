@@ -62,11 +62,6 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
             facts = [f"{_failure(build)}, on exactly what had landed ahead of it.{_repeats(state, build)}"]
             if change.control:
                 facts.append(f"Build {change.control} passed without it.")
-            if rungs := sum(each.is_of_ladder and each.binds for each in state.builds_of(candidate)):
-                facts.append(
-                    f"It also failed in {rungs} further runs of that tree, begun at different times."
-                )
-            if change.control:
                 facts.append(NOT_CHECKED)
     others = tuple(dict.fromkeys(id for id in because_of if id != change.id))
     sentences = tuple(dict.fromkeys(text[:MOST_CHARACTERS] for text in (*facts, *said)))

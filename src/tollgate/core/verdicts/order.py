@@ -1,4 +1,4 @@
-"""The one rule that every verdict on tests must meet, in every pool and under every setting.
+"""The order that the full proof of a verdict on tests must have, in every pool and under every setting.
 
     first failure    ──x                              the suspect's exact tree
     control              ├──────── passes             its exact prefix
@@ -17,7 +17,6 @@ from typing import NamedTuple
 from tollgate.core.model import Build, Candidate
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
-from tollgate.core.verdicts.ladder_model import Ladder
 from tollgate.core.verdicts.tally import failed_alike
 
 TRIES_FOR_ITS_TEST = 4
@@ -40,22 +39,18 @@ class Order:
         own: list[Build],
         *,
         has_one_diff: bool = False,
-        ladder: Ladder | None = None,
     ) -> None:
         """`own` are all the builds of that tree, hints included."""
         self.state, self.tries, self.controls, self.own = state, tries, controls, own
         self.failures = [each for each in tries if is_failure(state, each)]
         self.passed_controls = [each for each in controls if each.state == "passed"]
-        self._has_one_diff, self.ladder = has_one_diff, ladder
+        self._has_one_diff = has_one_diff
 
     @staticmethod
-    def of(state: State, suspect: Candidate, since: int = 0) -> "Order":
-        """With `since`, only the controls begun after that record."""
+    def of(state: State, suspect: Candidate) -> "Order":
         own = [each for each in state.builds_of(suspect) if each.kind != "main"]
-        without = controls.of(state, suspect, max(since, state.blame_from))
-        return Order(
-            state, [*state.chain_builds(suspect)], without, own, ladder=state.ladders.get(suspect.id)
-        )
+        without = controls.of(state, suspect)
+        return Order(state, [*state.chain_builds(suspect)], without, own)
 
     def runs_all_of(self, build: Build, other: Build) -> bool:
         return self._has_one_diff or self.state.selects_all_of(build, other)
@@ -106,11 +101,6 @@ def _ended_after(control: Build, failed: Build) -> bool:
     has_outlasted = control.planned_at + control.seconds >= (failed.ended_at or 0)
     outlived_that_term = any(each.greeted_by > failed.ended_in for each in control.results)
     return outlived_that_term or (control.planned_in == failed.ended_in and has_outlasted)
-
-
-def passes_and_fails(state: State, suspect: Candidate) -> bool:
-    has_passed = any(each.state == "passed" for each in state.chain_builds(suspect))
-    return has_passed and bool(Order.of(state, suspect).passes)
 
 
 def is_failure(state: State, build: Build) -> bool:

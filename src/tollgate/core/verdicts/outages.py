@@ -22,7 +22,7 @@ def fails_early(state: State, build: Build) -> bool:
     limits, failure = state.thresholds, build.failure
     if not (limits.early_failures and failure and build.reason == "tests"):
         return False
-    if build.ci or build.is_spare or build.is_of_ladder:
+    if build.ci or build.is_spare:
         return False
     return failure.seconds < limits.early_within * state.trend.median_run_seconds
 

@@ -1,7 +1,7 @@
 """Says when a suspect's failures are beyond chance, once they have come in the `order`.
 
-A complete ladder shows that. Without one it takes the *plain proof*: so many failed whole builds, and so many
-passed whole controls. It has a bound, so it ends whatever the job prints. See journal/small-pools.md.
+That takes so many failed whole builds, and so many passed whole controls. Together with the order they make
+the *full proof*. It has a bound, so it ends whatever the job prints. See journal/small-pools.md.
 """
 
 import math
@@ -16,11 +16,13 @@ from tollgate.core.verdicts.tally import failed_alike
 
 # A failure mostly ends sooner than a pass, and a timeout far later.
 FAILURES, TIMEOUTS, PASSES = 8, 6, 6
+# So many failures must begin after a control has passed. One outage may have caused all the earlier ones.
+LATE_FAILURES = 3
 # So many timeouts are enough if a control has passed between each two. See journal/three-hangs.md.
 TIMEOUTS_IN_TURN = 3
 # For each result that speaks for the suspect. It also takes one more pass.
 MORE_FAILURES = 4
-# Of each side, for a test that is known to fail half of all runs, or after ladders have come to nothing.
+# Of each side, for a test that is known to fail half of all runs, or if all failures were on one machine.
 UNSTEADY = 12
 MOST_FAILURES = MOST_PASSES = 2 * UNSTEADY
 # A service that has just begun to come and go shows only in the very last runs of good trees.
@@ -37,19 +39,18 @@ class Proof(NamedTuple):
     control: Build
     deciding: Build
     last_control: Build
-    by_ladder: bool
 
 
-def find(order: Order, failed: Sequence[Build], *, by_ladder: bool) -> Proof | None:
+def find(order: Order, failed: Sequence[Build]) -> Proof | None:
     """`failed` are the suspect's failures that count, with the best to cite first."""
     for repeat in order.repeats(failed):
         if last := order.last_control(repeat.deciding):
-            return Proof(*repeat, last, by_ladder) if by_ladder or not any(lacking(order)) else None
+            return None if any(lacking(order)) or lacking_late(order) else Proof(*repeat, last)
     return None
 
 
 def lacking(order: Order) -> tuple[int, int]:
-    """How many more failures of a suspect that has failed, and passes without it, the plain proof takes."""
+    """How many more failures of a suspect that has failed, and passes without it, the full proof takes."""
     failures, least = order.failures, _least(order)
     hangs = 2 * sum(each.reason == "timeout" for each in failures) > len(failures)
     doubts = _doubts(order)
@@ -57,9 +58,14 @@ def lacking(order: Order) -> tuple[int, int]:
     if hangs_in_turn(order):
         to_fail = TIMEOUTS_IN_TURN
     to_pass = min(max(least, PASSES) + doubts, MOST_PASSES)
-    # Those of a void ladder may have met one bad spell together.
-    failed = times_begun([each for each in failures if not each.is_of_ladder])
-    return max(0, to_fail - failed), max(0, to_pass - times_begun(order.passed_controls))
+    return max(0, to_fail - times_begun(failures)), max(0, to_pass - times_begun(order.passed_controls))
+
+
+def lacking_late(order: Order, hoped_for: Sequence[Build] = ()) -> int:
+    """How many more failures must begin after a control's pass, if the builds that are `hoped_for` fail."""
+    builds, passed = (*order.failures, *hoped_for), order.passed_controls
+    late = sum(any(begins_after(each, control) for control in passed) for each in builds)
+    return 0 if hangs_in_turn(order) else max(0, LATE_FAILURES - late)
 
 
 def hangs_in_turn(order: Order) -> bool:
@@ -67,7 +73,7 @@ def hangs_in_turn(order: Order) -> bool:
     state, failures = order.state, order.failures
     if any(each.reason != "timeout" for each in failures) or HUNG in state.good_runs:
         return False
-    if order.ladder or _doubts(order) or untried_machine(order):
+    if _doubts(order) or untried_machine(order):
         return False
     tries = [*failures, *(each for each in order.tries if each.state == "running")]
     return all(
@@ -89,7 +95,7 @@ def times_begun(builds: Sequence[Build]) -> int:
 def _least(order: Order) -> int:
     """How many of each side the past calls for."""
     state = order.state
-    if order.ladder or (order.passed_controls and untried_machine(order)):
+    if order.passed_controls and untried_machine(order):
         return UNSTEADY
     causes = [each.failure.cause for each in order.failures if each.failure]
     share = _share_of_flakes(state, max(causes, key=causes.count))
@@ -107,11 +113,8 @@ def _share_of_flakes(state: State, cause: str) -> float:
 
 
 def _doubts(order: Order) -> int:
-    """The suspect's passes, its void ladders, and the controls that failed as it did."""
-    doubts = len(order.passes)
-    if ladder := order.ladder:
-        doubts += ladder.void_tries
-    return doubts + len(failed_alike(order.controls, order.failures)) * bool(order.passed_controls)
+    """The suspect's passes, and the controls that failed as it did."""
+    return len(order.passes) + len(failed_alike(order.controls, order.failures)) * bool(order.passed_controls)
 
 
 def untried_machine(order: Order) -> str | None:

@@ -19,7 +19,7 @@ from tollgate.core.appeals.model import has_used_its_return
 from tollgate.core.model import Build, Candidate
 from tollgate.core.state import State
 from tollgate.core.verdicts.order import Order
-from tollgate.core.verdicts.tally import failed_alike, shows_alike
+from tollgate.core.verdicts.tally import alike, shows_alike
 from tollgate.core.verdicts.trial import uneven
 
 FAILURES, CONTROLS, MACHINES = 8, 2, 2
@@ -90,10 +90,12 @@ class ShortRule:
             and not self._passed
         ):
             return True
-        failures = self._failures
-        return bool(
-            failures and (failed_alike(order.controls, failures) or shows_alike(order.controls, failures))
-        )
+        if not (failures := self._failures):
+            return False
+        # An excused control met the trouble of its own time, which may have been that of these failures.
+        since = failures[0].started_index
+        ended = (each for each in order.controls if not each.excused or each.ended_index > since)
+        return bool(alike(ended, failures) or shows_alike(order.controls, failures))
 
     def grounds(self) -> Grounds | None:
         """None unless the rule is met."""
@@ -130,7 +132,7 @@ class ShortRule:
             if each.state in ("passed", "failed") and each.ended_index > since
             if each.candidate == state.root_id or state.candidates[each.candidate].landed
         ]
-        failed = len(failed_alike(ended, self._failures))
+        failed = len(alike(ended, self._failures))
         return failed >= OTHERS and failed > SHARE_OF_OTHERS * len(ended)
 
     def starts(self) -> Starts:

@@ -19,7 +19,7 @@ def failed_alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Bui
         for each in others
         if not each.excused or (each.in_outage and any(failed.failed_like(each) for failed in failures))
     )
-    return _alike(counted, failures)
+    return alike(counted, failures)
 
 
 def shows_alike(controls: Sequence[Build], failures: Sequence[Build]) -> bool:
@@ -30,7 +30,7 @@ def shows_alike(controls: Sequence[Build], failures: Sequence[Build]) -> bool:
     return any(each.live and not common.isdisjoint(_signs(each)) for each in controls)
 
 
-def _alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Build]:
+def alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Build]:
     """Those of `others` that failed, but for any whose names show that it had another cause."""
     named = Counter(test for each in failures for test in each.named_at)
     common = {test for test, count in named.items() if 2 * count > len(failures)}
@@ -77,7 +77,7 @@ def tally(
     failed = [each for each in failed if not (each.failure and 0 < (each.failure.silence or 0) <= quietest)]
     # A service that comes and goes may also have caused the failures that no red spell covered.
     excuses = sum(each.is_explained and bool(each.failure) and not each.in_outage for each in tries)
-    failed_controls = _alike((each for each in controls if not each.is_explained), failed)
+    failed_controls = alike((each for each in controls if not each.is_explained), failed)
     excuses += len(failed_controls)
     # What has failed a control too is no new failure.
     weight = 1 if failed_controls else limits.passes_per_failure

@@ -14,9 +14,9 @@ MARGIN = 0.1
 PROMPT_TRIES = 2
 # Once so many last controls have ended too early, the next one waits for the deciding build's end.
 EARLY_TRIES = 2
-# Beside a ladder. A control may flake, and any build may straggle.
+# In a large pool, if the queue waits for the full proof. A control may flake, and any build may straggle.
 CONTROL_COPIES, DECIDING_COPIES = 3, 2
-# The plain proof starts builds with the suspect and without it in rounds, about this share of a run apart.
+# The full proof starts builds with the suspect and without it in rounds, about this share of a run apart.
 # One bad spell of a flapping service would strike all that began together.
 ROUND_GAP, LEAST_GAP_SECONDS = 0.15, 0.05
 # Builds that wait for workers would all begin together.
@@ -37,7 +37,7 @@ class Needs(NamedTuple):
     controls_at: float = 0.0
     # In a short pool they run in turn. The first control must end before a build, and the last one after.
     controls_first: bool = False
-    # When the plain proof's next round is due.
+    # When the full proof's next round is due.
     next_round_at: float | None = None
 
 
@@ -51,7 +51,7 @@ class Trial:
         self._controls = order.controls
 
     def needs(
-        self, *, in_a_hurry: bool, has_ladder: bool, has_room: bool = False, is_cramped: bool = False
+        self, *, in_a_hurry: bool, has_copies: bool = False, has_room: bool = False, is_cramped: bool = False
     ) -> Needs:
         """In a hurry, more builds start before the first control has shown that the prefix is sound."""
         order, state = self._order, self._state
@@ -60,35 +60,40 @@ class Trial:
         between = [each for each in self._controls if order.failure_before(each)]
         passed = [each for each in between if each.state == "passed"]
         if control := min(passed, key=lambda each: each.ended_index, default=None):
-            needs = self._after(control, has_ladder=has_ladder)
+            needs = self._after(control, has_copies=has_copies)
         else:
-            needs = self._first_control(between, has_ladder=has_ladder)
+            needs = self._first_control(between, has_copies=has_copies)
+        needs = needs._replace(builds=max(needs.builds, self._late_builds()))
         if control and is_cramped and proof.hangs_in_turn(order) and any(proof.lacking(order)):
             return self._next_turn()
         is_likely = control or (
             in_a_hurry and len(order.failures) >= PROMPT_TRIES and not self._is_in_doubt()
         )
         run = control.seconds if control else state.trend.median_run_seconds
-        return (
-            self._with_round(needs, run, SPARES * (in_a_hurry and has_room))
-            if is_likely and not has_ladder
-            else needs
-        )
+        return self._with_round(needs, run, SPARES * (in_a_hurry and has_room)) if is_likely else needs
 
-    def _first_control(self, between: Sequence[Build], *, has_ladder: bool) -> Needs:
+    def _late_builds(self) -> int:
+        """The rounds that are left would begin late enough too."""
+        order = self._order
+        if not (order.passed_controls and (lacking := proof.lacking_late(order, self._live))):
+            return 0
+        in_rounds = max(0, proof.lacking(order)[0] - proof.times_begun(self._live))
+        return 0 if self._is_in_doubt() else max(0, lacking - in_rounds)
+
+    def _first_control(self, between: Sequence[Build], *, has_copies: bool) -> Needs:
         # A second try is a flake's chance to pass, without waiting for the control.
         builds = int(not self._live and len(self._order.failures) < PROMPT_TRIES)
         began = min((each.started_at or 0 for each in between if each.state == "running"), default=None)
         run = self._state.trend.median_run_seconds
-        if has_ladder and began is not None and self._now < began + run:
+        if has_copies and began is not None and self._now < began + run:
             early = self._last_control(began + run, run)._replace(builds=builds)
             if early.controls_at > began + MARGIN * run / 2:
                 return early
         serving = sum(each.may_pass for each in between)
-        wanted = CONTROL_COPIES if has_ladder and not serving else 1
+        wanted = CONTROL_COPIES if has_copies and not serving else 1
         return Needs(builds, serving, wanted, self._now, controls_first=True)
 
-    def _after(self, control: Build, *, has_ladder: bool) -> Needs:
+    def _after(self, control: Build, *, has_copies: bool) -> Needs:
         """The deciding build, and the last control."""
         order = self._order
         deciding = [each.deciding for each in order.repeats(self._failed)]
@@ -99,9 +104,9 @@ class Trial:
             outlasting = min(build.ended_at or 0, self._now) - control.seconds
             return Needs(0, self._serving(outlasting), 1, self._now)
         later = [each for each in self._live if begins_after(each, control)]
-        if not later and not has_ladder and self._is_in_doubt():
+        if not later and self._is_in_doubt():
             return self._one_control()
-        builds = max(0, (DECIDING_COPIES if has_ladder else 1) - len(later))
+        builds = max(0, (DECIDING_COPIES if has_copies else 1) - len(later))
         starts_at = min((min(each.started_at or self._now, self._now) for each in later), default=self._now)
         passed = (each for each in self._controls if each.state == "passed" and each.id > control.id)
         if later and sum(at >= starts_at for at in {each.planned_at for each in passed}) >= EARLY_TRIES:
@@ -124,7 +129,7 @@ class Trial:
         return Needs(1)
 
     def _with_round(self, needs: Needs, run: float, spares: int) -> Needs:
-        """Adds what the plain proof lacks, if its next round is due."""
+        """Adds what the full proof lacks, if its next round is due."""
         failures, passes = proof.lacking(self._order)
         if (failures or passes) and self._is_in_doubt():
             return self._one_control()

@@ -22,7 +22,7 @@ class LuckReferee:
         self._named.update(build.named)
         if build.kind == "main" and build.state == "failed":
             self.doubt(queue)
-        elif build.state == "passed" and (build.kind == "chain" or build.purpose == "ladder"):
+        elif build.state == "passed" and build.kind == "chain":
             self._passes.append(build)
 
     def check_landing(self, path: Path, changes: Sequence[int]) -> None:

@@ -13,14 +13,13 @@ from msgspec import json
 from tollgate.lab.sim.appeal_referee import AppealReferee
 from tollgate.lab.sim.attempts import Attempt, Json, Path, Prospects, promise
 from tollgate.lab.sim.front_referee import FrontReferee
-from tollgate.lab.sim.ladder_referee import LadderReferee
 from tollgate.lab.sim.luck_referee import LuckReferee
 from tollgate.lab.sim.origin import Content, Origin
 from tollgate.lab.sim.pending_referee import DAY, Pending, PendingReferee
 from tollgate.lab.sim.workers import Run, Workers
 
-# What the plain proof takes at least.
-FAILURES, TIMEOUTS, TIMEOUTS_IN_TURN, PASSES, AFTER_A_LADDER = 8, 6, 3, 6, 12
+# What the full proof takes at least.
+FAILURES, TIMEOUTS, TIMEOUTS_IN_TURN, PASSES, LATE_FAILURES = 8, 6, 3, 6, 3
 
 
 @dataclass
@@ -81,7 +80,7 @@ class Referee:
         self._paths: dict[int, Path] = {}
         self._extends: dict[int, int] = {}
         self._builds_of: dict[Path, list[Attempt]] = defaultdict(list)
-        self._ladders, self._luck = LadderReferee(self._builds_of), LuckReferee(self._builds_of)
+        self._luck = LuckReferee(self._builds_of)
         self.pending = PendingReferee(self.builds, self._builds_of)
         # By failed change: main at its verdict.
         self._failed_on: dict[int, str] = {}
@@ -348,7 +347,6 @@ class Referee:
             build.focus, build.is_whole = tuple(focus["tests"]), False
         self._builds_of[path].append(build)
         promise(4, probe or not self._is_void(build), f"build {id} was void from the start")
-        self._ladders.planned(build)
         if probe and build.purpose != "partner":
             build.is_uncached = record["is_uncached"]
             self.appeals.planned(build)
@@ -568,15 +566,6 @@ class Referee:
         promise(2, record["landing"] not in self._pushed, "a landing was pushed, and counts as cancelled")
         self._intent = None
 
-    def _on_ladder_opened(self, record: Json) -> None:
-        self._ladders.opened(self._paths[record["candidate"]], record, self._records)
-
-    def _on_proved(self, record: Json) -> None:
-        self._ladders.proved(self._paths[record["candidate"]])
-
-    def _on_ladder_closed(self, record: Json) -> None:
-        self._ladders.closed(self._paths[record["candidate"]])
-
     def _on_rejected(self, record: Json) -> None:
         promise(3, not self._intent, f"change {record['change']} failed while a push was in doubt")
         promise(3, record["main"] == self._main == self._origin.main, "the origin's main is another")
@@ -586,7 +575,6 @@ class Referee:
 
     def _fail(self, record: Json) -> None:
         self.seen[f"rejected for {self.builds[record['build']].reason}"] += 1
-        self.seen["proved by a ladder"] += bool(record["second_failure"])
         self._end(record["change"], "failed")
         build = self.builds[record["build"]]
         self._failed_on[record["change"]] = record["main"]
@@ -617,16 +605,9 @@ class Referee:
             self._check_proof(build, record)
 
     def _check_proof(self, build: Attempt, record: Json) -> None:
-        evidence, change = self.pending.evidence(build), build.path.last
+        evidence = self.pending.evidence(build)
         self._check_order(evidence, build, record)
-        if record["second_failure"]:
-            self._ladders.check_verdict(self.builds[record["control"]], build)
-            passes = (
-                each for each in self._builds_like(build) if (each.kind, each.state) == ("chain", "passed")
-            )
-            is_steady = not any(each.base == build.base for each in passes)
-            promise(3, is_steady, f"a ladder fails change {change}, though its tree has passed")
-        elif not record["is_pending"]:
+        if not record["is_pending"]:
             self._check_counts(evidence)
 
     def _check_order(self, evidence: Pending, build: Attempt, record: Json) -> None:
@@ -653,8 +634,14 @@ class Referee:
         to_fail, to_pass = (TIMEOUTS if 2 * failures.count("timeout") > TIMEOUTS else FAILURES), PASSES
         if _hangs_in_turn(evidence.tries, passes) >= TIMEOUTS_IN_TURN:
             to_fail = TIMEOUTS_IN_TURN
-        if evidence.deciding.candidate in self._ladders.tries:
-            to_fail = to_pass = AFTER_A_LADDER
+        else:
+            passed = min(each.ended for each in passes)
+            late = sum(each.has_failed and each.started > passed for each in evidence.tries)
+            promise(
+                3,
+                late >= LATE_FAILURES,
+                "an outage and a flake may explain these failures",
+            )
         is_enough = len(failures) >= to_fail and len(passes) >= to_pass
         promise(3, is_enough, f"chance may have failed change {evidence.deciding.path.last}")
 

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 from typing import Any, Literal
 
-from tollgate.core.rules import LADDERS_FROM
+from tollgate.core.rules import LARGE_FROM
 
 # "one" outage has failed the first build, and "any" comes at any time near it. An "aimed" one is short, and
 # comes just when the next builds reach the test.
@@ -73,7 +73,7 @@ class Setting:
     other_controls: float = 0.0
 
 
-_SMALL = LADDERS_FROM - 1
+_SMALL = LARGE_FROM - 1
 RULES = {"small": Setting(_SMALL), "default": Setting(300), "declared": Setting(300, declared=True)}
 
 _SET_UP: dict[str, Any] = {"exposure": "set-up"}

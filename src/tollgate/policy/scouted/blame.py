@@ -76,8 +76,6 @@ class Blame:
 
     def chance(self, entry: Entry) -> float:
         """That it fails where it stands. Hunts for other signs lean on each other, and don't add up."""
-        if entry.confirmed_by:
-            return 1.0
         if (column := entry.column) not in self._against:
             return 0.0
         clear: dict[str, float] = {}

@@ -55,9 +55,7 @@ def cut(round: Round, condemned: dict[int, float]) -> Generator[int, None, list[
             ):
                 planner.cancel(build, f"change {build.subject} is no longer expected to fail")
             continue
-        # In turn, a control's pass on one prefix may serve a verdict on another.
-        is_in_turn = is_control and not (planner.needs_ladder(own) if own else planner.affords_ladders)
-        is_kept = is_in_turn or not planner.affords_ladders or build.candidate == state.root.id
+        is_kept = not planner.is_large or build.candidate == state.root.id
         if not build.live or (is_control and is_kept):
             continue
         before = (1 << entry.column - evidence.first) - 1
@@ -107,9 +105,7 @@ def make_way(round: Round) -> None:
         return state.position(change) if change and change.state == "queued" else 0
 
     live = state.live()
-    overdue = (
-        each for each in live if each.change and not each.is_of_ladder and round.job.is_overdue(each, now)
-    )
+    overdue = (each for each in live if each.change and round.job.is_overdue(each, now))
     if last := max(overdue, key=position, default=None):
         waiting = (each for each in live if each.state == "waiting" and each.attempt and each.kind != "scout")
         starved = (each for each in waiting if now - each.planned_at > MAKE_WAY_AFTER * round.job.run)

@@ -11,7 +11,6 @@ from tollgate.policy.scouted.window import SPARE_PLACES
 
 # A build that began this share of a run earlier will carry a change before its own could pass.
 HEAD_START = 0.12
-FAILS_LATE = 0.8
 # Copies get at most this share of the pool.
 COPIES_SHARE = 0.5
 # In places for each build that the pool can run.
@@ -190,18 +189,11 @@ class Chain:
         wanted, why = 1, "It is expected not to merge"
         if not entry.unmergeable:
             ahead = state.builds_of(state.candidates[candidate.parent or 0])
-            controls = (each for each in ahead if each.subject == entry.change.id and not each.is_of_ladder)
+            controls = (each for each in ahead if each.subject == entry.change.id)
             late = min(sum(self._job.is_overdue(each, now) for each in controls), self._most_copies)
             copies = self._copies(entry) if entry.likely * entry.chance >= 0.5 else 1
-            if planner.needs_ladder(candidate):
+            if planner.is_large:
                 copies = min(copies, CONTROL_COPIES)
-            ladder = state.ladders.get(candidate.id)
-            # A control must end after the deciding build has failed, and that may be a close race.
-            is_late = (
-                ladder and min(each.seconds for each in ladder.setup.firsts) > FAILS_LATE * self._job.run
-            )
-            if ladder and is_late and now - ladder.opened_at > HEAD_START * self._job.run and copies > 1:
-                copies = CONTROL_COPIES + 1
             planner.suspect(candidate, self._priority(entry), copies + late, is_likely=True)
             # Its proof begins at its first failure, so that must not straggle. The core starts the rest.
             has_failed = any(each.reason and not each.excused for each in state.chain_builds(candidate))

@@ -31,7 +31,7 @@ class Learner:
             case r.BuildEnded() if build := state.builds.get(record.build):
                 if build.kind == "scout" and build.named_at:
                     self._scout_failed(build)
-                if build.began_at is not None and not (build.only or build.is_of_ladder):
+                if build.began_at is not None and not build.only:
                     self._timed(build, record.at - build.began_at, straggling)
             case r.Withdrawn() if change := state.changes.get(record.change):
                 remember(traits.withdrawn_after, round(record.at - change.approved_at, 2))

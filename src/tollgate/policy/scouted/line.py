@@ -11,7 +11,6 @@ from tollgate.core import records as r
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.planner import Planner
 from tollgate.core.state_view import StateView
-from tollgate.core.verdicts.ladder_model import FirstFailure
 
 # A conflict voids all that is behind it, so the line takes only so many changes that have never been merged.
 MOST_UNMERGED = 128
@@ -50,8 +49,6 @@ class Entry:
     was_alone: bool = False
     # The first build that was planned after it had passed as a suspect.
     cleared_until: int = 0
-    # The failures that its latest ladder has repeated, and only with it.
-    confirmed_by: tuple[FirstFailure, ...] = ()
 
     @property
     def out(self) -> bool:

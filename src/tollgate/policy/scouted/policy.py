@@ -29,7 +29,6 @@ from tollgate.policy.scouted.looks import FIRST, SURVEY, WHY, Looks
 from tollgate.policy.scouted.probes import ALONE, IN_PLACE, Probes
 from tollgate.policy.scouted.round import Round
 from tollgate.policy.scouted.traits import Traits
-from tollgate.policy.scouted.trials import Trials
 from tollgate.policy.scouted.tuning import Tuning
 from tollgate.policy.scouted.window import PLACES, SPARE_PLACES, Window
 
@@ -42,10 +41,7 @@ GAP = 0.08
 
 
 def _is_read(build: Build) -> bool:
-    """A ladder's many quick failures would outweigh the passes that have yet to end."""
-    return (
-        not build.is_spare and build.purpose != "canary" and (build.kind == "chain" or not build.is_of_ladder)
-    )
+    return not (build.is_spare or build.purpose == "canary" or build.is_of_ladder)
 
 
 class Scouted:
@@ -60,7 +56,6 @@ class Scouted:
         self.blame = Blame(self.evidence, self.line, self.traits, tuning)
         self._looks = Looks(self.line, config.queue)
         self._probes = Probes(self._looks)
-        self._trials = Trials()
         self._window = Window(config.queue, self.traits.window)
         self._unread = dict.fromkeys(state.builds)
         self._inherited = set(state.builds)
@@ -125,7 +120,7 @@ class Scouted:
                 if build.state == "failed":
                     self._failed.append(build)
                 elif entry and entry.suspect and (build.kind, build.state) == ("chain", "passed"):
-                    entry.confirmed_by, entry.cleared_until = (), state.next_build
+                    entry.cleared_until = state.next_build
             case r.Landed():
                 merged, self._depth = state.root.depth - self._depth, state.root.depth
                 self._window.grow(merged, len(state.queue))
@@ -184,7 +179,6 @@ class Scouted:
         window_end = self._column_at(planner.waiting_places + self.window)
         horizon = max(window_end, self._column_at(int(PLACES * planner.capacity) + SPARE_PLACES))
         round = Round(planner, tuning, job, line, self.evidence, self.blame, window_end, horizon)
-        yield from self._trials.heed(round)
         self._laid_to = yield from expect(round)
         self._round = round
         while line.lay(planner, self._laid_to):

@@ -5,13 +5,14 @@ from collections.abc import Sequence
 
 from tollgate.base.wording import listed, named_changes
 from tollgate.core.model import HUNG, Build, Candidate
-from tollgate.core.verdicts.ladder import ALIKE
 from tollgate.policy.scouted.blame import Blame, Hunt
 from tollgate.policy.scouted.job import ABORTED, MANY, UNNAMED
 from tollgate.policy.scouted.line import Entry, Line
 from tollgate.policy.scouted.round import Round
 
 SHOWN = 3
+# So many builds that fail in one way are no accident.
+ALIKE = 3
 # A tree is taken for broken after so many failures, whichever tests they name.
 FEWEST_FAILURES = 4
 # Failures that span this share of a run are not those of a short outage.
@@ -24,11 +25,10 @@ def known_outcome(round: Round, candidate: Candidate) -> float | None:
     if state.passed(candidate):
         return 0.0
     failed = [build for build in state.chain_builds(candidate) if build.reason and not build.excused]
-    ladder = state.ladders.get(candidate.id)
-    if not (failed or ladder):
+    if not failed:
         return None
     # Nothing is worth building on a tree that has hung, or could not be built.
-    if (ladder and ladder.cited) or any(build.reason != "tests" for build in failed):
+    if any(build.reason != "tests" for build in failed):
         return 1.0
     ahead = state.candidates[candidate.parent or 0]
     # One outage fails all the copies that begin together, and names no test.

@@ -1,4 +1,4 @@
-"""The plain proof counts only builds that began apart, and waits for none that can't help it."""
+"""The full proof counts only builds that began apart, and waits for none that can't help it."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A pool of a hundred builds fails a broken change by a ladder, whatever befalls the gate meanwhile."""
+"""A pool of a hundred builds completes a full proof, whatever befalls the gate meanwhile."""
 
 import asyncio
 import shlex
@@ -7,7 +7,7 @@ import pytest
 
 from tests.cluster.harness import tollgate, until
 
-# B breaks a test of A's, which runs only while A's file is in the diff. So the ladder must keep its base.
+# B breaks a test of A's, which runs only while A's file is in the diff. The proof must go on showing that.
 JOB = """
 if git diff --name-only "$TOLLGATE_BASE" HEAD | grep -qx a && [ -e a ] && [ -e b ]; then
     echo "FAILED tests/a.py::test_a"; exit 1
@@ -15,7 +15,7 @@ fi
 while [ -e {holds}/$TOLLGATE_KIND ]; do sleep 0.2; done
 """
 LARGE_POOL = (*("--workers", 100, "--nodes-per-process", 25, "--workers-per-machine", 25),)
-NAMES_TESTS = "[[jobs]]\ntest_pattern = '^FAILED (?P<test>.+)'\n"
+SETTINGS = "[queue]\nconfirm_first = true\n[[jobs]]\ntest_pattern = '^FAILED (?P<test>.+)'\n"
 
 
 def events(api, type, **fields):
@@ -23,45 +23,44 @@ def events(api, type, **fields):
     return [each for each in found if each["type"] == type and fields.items() <= each.items()]
 
 
+def has_a_control_begun(api, subject):
+    controls = {each["build"] for each in events(api, "planned", purpose="control", subject=subject)}
+    return any(each["build"] in controls for each in events(api, "started"))
+
+
 @pytest.mark.parametrize("method", ["merge", "squash"])
-def test_a_ladder_outlives_a_landing_and_its_leader(gate, project, tmp_path, method):
+def test_a_proof_outlives_a_landing_and_its_leader(gate, project, tmp_path, method):
     (holds := tmp_path / "holds").mkdir()
     gate.job = JOB.format(holds=shlex.quote(str(holds)))
-    api = gate.up(
-        *LARGE_POOL, "--coordinators", 2, settings=f'[repo]\nmerge_method = "{method}"\n{NAMES_TESTS}'
-    )
+    api = gate.up(*LARGE_POOL, "--coordinators", 2, settings=f'[repo]\nmerge_method = "{method}"\n{SETTINGS}')
     assert api.endings(api.approve(project.branch("first"))) == ["merged"]
     for kind in ("chain", "main"):
         (holds / kind).touch()
     a, b, c = (api.approve(project.branch(name)) for name in "abc")
-    until(lambda: events(api, "planned", purpose="sentry", subject=b))
+    until(lambda: has_a_control_begun(api, b))
     (holds / "chain").unlink()
     assert api.endings(a) == ["merged"]
-    opened = events(api, "ladder_opened")
 
     gate.kill(old := api.status()["leader"])
     until(lambda: api.status()["leader"] not in (None, old))
     elected = events(api, "elected")[-1]["index"]
-    until(lambda: events(api, "planned", purpose="sentry", subject=b)[-1]["index"] > elected)
     (holds / "main").unlink()
 
     assert api.endings(b, c) == ["failed", "merged"]
-    assert events(api, "ladder_opened") == opened
     (verdict,) = events(api, "rejected")
-    assert events(api, "planned", build=verdict["control"])[0]["index"] < elected
-    assert events(api, "planned", build=verdict["second_failure"])[0]["index"] > elected
+    assert events(api, "planned", build=verdict["first_failure"])[0]["index"] < elected
+    assert events(api, "planned", build=verdict["build"])[0]["index"] > elected
     assert project.files() == {"first", "a", "c"}
     gate.check_promises()
-    assert gate.json("audit")["checked"]["ladder"]
 
 
-def test_a_ladder_goes_on_from_a_backup(gate, project, tmp_path):
+def test_a_proof_goes_on_from_a_backup(gate, project, tmp_path):
     (holds := tmp_path / "holds").mkdir()
     gate.job = JOB.format(holds=shlex.quote(str(holds)))
-    api, config = gate.up(*LARGE_POOL, settings=NAMES_TESTS), ("--config", gate.folder / "tollgate.toml")
+    api, config = gate.up(*LARGE_POOL, settings=SETTINGS), ("--config", gate.folder / "tollgate.toml")
     (holds / "main").touch()
     broken = api.approve(project.branch("broken", {"a": "new", "b": "new"}))
-    until(lambda: events(api, "planned", purpose="sentry"))
+    until(lambda: has_a_control_begun(api, broken))
     tollgate("store", "backup", tmp_path / "backup", *config)
     lost = api.approve(project.branch("lost"))
 
@@ -73,5 +72,5 @@ def test_a_ladder_goes_on_from_a_backup(gate, project, tmp_path):
     gate.cli("resume")
 
     assert api.endings(broken, lost) == ["failed", "merged"]
-    assert events(api, "rejected")[0]["second_failure"]
+    assert events(api, "rejected")[0]["last_control"]
     gate.check_promises()

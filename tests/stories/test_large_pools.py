@@ -1,21 +1,18 @@
-"""Under every policy, a large pool fails a broken change by a ladder, and a good one never."""
+"""Under every policy, a large pool fails a broken change soon, and a good one never."""
 
 import pytest
 
 from tests.stories.timed import HUNG_AT, LARGE, RUN, SHARDS, SMALL, TimedStory
-from tollgate.core import records as r
-from tollgate.core.verdicts.ladder_planner import SHARE_IN_ALL
 
 DAY = 86_400
 
 
-@pytest.fixture(params=["default", "runs all tests"])
+@pytest.fixture(params=["default", "confirm first"])
 def begin(request, policy):
     stories = []
 
     def begin_story(**settings):
-        declared = request.param != "default" and not settings.get("selective")
-        stories.append(TimedStory(policy, runs_all_tests=declared, **settings))
+        stories.append(TimedStory(policy, confirm_first=request.param != "default", **settings))
         return stories[-1]
 
     yield begin_story
@@ -38,23 +35,20 @@ def wait_of(gate, name):
     return gate.change(name).ended_at - gate.change(name).approved_at
 
 
-def fails_by_a_ladder(gate, *, runs=4):
+def is_failed_soon(gate, *, runs=4):
     gate.until(lambda: gate.change("B").state != "queued", runs=runs)
-    assert gate.verdict("B").second_failure
     gate.finish()
-    assert gate.change("C").state == "merged"
+    assert (gate.change("B").confirmation, gate.change("C").state) == ("confirmed", "merged")
 
 
 @pytest.mark.parametrize("named", [True, False])
 @pytest.mark.parametrize("truth", [{}, {"only_with": "A"}, {"effect": "hangs"}], ids=str)
-def test_a_broken_change_fails_by_one_ladder_and_no_later_than_in_a_smaller_pool(begin, named, truth):
+def test_a_broken_change_fails_no_later_than_in_a_smaller_pool(begin, named, truth):
     large, small = begin(named=named), begin(named=named, workers=SMALL)
     for gate in (large, small):
         queue_a_break(gate, **truth)
         gate.finish()
         gate.expect(merged="AC", failed="B")
-    assert large.verdict("B").second_failure
-    assert (len(large.about("B", r.LadderOpened)), small.about("B", r.LadderOpened)) == (1, [])
     assert wait_of(large, "B") <= wait_of(small, "B")
 
 
@@ -74,23 +68,22 @@ def test_outages_at_any_time_fail_nobody(begin, named, spells):
         gate.expect(merged="ABCD")
 
 
-def test_a_change_that_passes_one_run_in_five_fails_as_it_would_in_turn(gate):
-    gate.is_lucky = lambda build: build.purpose == "ladder" and build.attempt % 5 == 0
+def test_a_change_that_passes_one_run_in_five_fails(gate):
+    gate.is_lucky = lambda build: build.attempt % 5 == 0
     gate.approve("B", effect="breaks")
-    gate.finish()
+    gate.finish(runs=30)
     gate.expect(failed="B")
 
 
-def passes_only_in_later_rungs(gate):
+def passes_only_later(gate):
     gate.is_lucky = lambda build: build.attempt >= 9 or gate.change("B").state == "merged"
     gate.approve("B", effect="breaks")
 
 
-def test_a_change_whose_rungs_pass_as_often_as_they_fail_lands(gate):
-    passes_only_in_later_rungs(gate)
+def test_a_change_whose_later_builds_all_pass_lands(gate):
+    passes_only_later(gate)
     gate.finish()
     gate.expect(merged="B")
-    assert "passed" in gate.setbacks("B")
 
 
 def test_a_long_silence_that_ends_in_a_pass_fails_nobody(gate):
@@ -103,12 +96,12 @@ def fails_with_a_partner_that_has_yet_to_land(gate):
     gate.pause()
     gate.approve("A")
     gate.approve("B", effect="breaks", only_with="A")
-    gate.until_open("B")
+    gate.until_on_trial("B")
 
 
 def test_a_change_lands_once_the_partner_that_it_fails_with_is_withdrawn(gate):
     fails_with_a_partner_that_has_yet_to_land(gate)
-    builds = gate.ladder_builds
+    builds = gate.trial_builds
     gate.withdraw("A")
     gate.resume()
     assert builds
@@ -128,18 +121,18 @@ def test_a_change_lands_once_it_is_promoted_past_its_partner(gate):
 
 def test_a_change_lands_once_a_push_from_outside_has_mended_it(gate):
     queue_a_break(gate)
-    gate.until_open("B")
+    gate.until_on_trial("B")
     gate.pushes_to_main("X", repairs="B")
     gate.finish()
     gate.expect(merged="ABC")
 
 
-def test_a_red_main_fails_nobody_and_ends_every_ladder(gate):
+def test_a_red_main_fails_nobody_and_ends_every_trial(gate):
     gate.pushes_to_main("X", effect="breaks")
     gate.approve(*"ABC")
     gate.until(lambda: gate.world.state.health == "red")
     gate.goes_on(3 * RUN)
-    assert not gate.ladder_builds
+    assert not [each for each in gate.trial_builds if each.kind == "chain"]
     gate.pushes_to_main("Y", repairs="X")
     gate.finish()
     gate.expect(merged="ABC")
@@ -149,17 +142,16 @@ def test_a_red_main_fails_nobody_and_ends_every_ladder(gate):
 
 
 @pytest.mark.parametrize("effect", ["breaks", "hangs"])
-def test_no_failover_restarts_a_ladder_or_puts_its_verdict_off(begin, effect):
+def test_no_failover_puts_a_verdict_off(begin, effect):
     calm, rough = begin(), begin()
     for gate in (calm, rough):
         queue_a_break(gate, effect=effect)
-        gate.until_open("B")
+        gate.until_on_trial("B")
     rough.each_tick = lambda: rough.age % 6 or (rough.archives(), rough.fail_over())
     for gate in (calm, rough):
         gate.until(lambda gate=gate: gate.change("B").state == "failed")
         gate.each_tick = lambda: None
         gate.finish()
-    assert len(rough.about("B", r.LadderOpened)) == 1
     assert wait_of(rough, "B") == wait_of(calm, "B")
 
 
@@ -197,62 +189,56 @@ UPSETS = {
 @pytest.mark.parametrize("after", [0, 50])
 def test_a_verdict_follows_soon_after_any_upset(gate, upset, after):
     queue_a_break(gate)
-    gate.until_open("B")
+    gate.until_on_trial("B")
     gate.goes_on(after)
     UPSETS[upset](gate)
-    fails_by_a_ladder(gate)
+    is_failed_soon(gate)
 
 
 @pytest.mark.parametrize("effect", ["breaks", "hangs"])
-def test_a_verdict_follows_a_red_spell_that_began_once_the_ladder_was_complete(begin, effect):
+def test_a_verdict_follows_a_red_spell_that_began_once_the_proof_was_complete(begin, effect):
     gate = begin(named=False)
     gate.pause()
     gate.is_slow = lambda build: build.change == gate.ids["A"]
     queue_a_break(gate, effect=effect)
-    gate.until(lambda: gate.about("B", r.Proved))
+    gate.until(lambda: gate.planner.is_proven(gate.tree("AB")))
     gate.is_down = lambda build: True
     lose_all_builds(gate)
     gate.until(lambda: gate.world.state.health == "red")
-    assert gate.ladder("B").setback == "dropped"
+    assert not gate.planner.is_proven(gate.tree("AB"))
     gate.is_down = gate.is_slow = lambda build: False
     gate.resume()
-    fails_by_a_ladder(gate, runs=6)
+    is_failed_soon(gate, runs=6)
 
 
-def test_a_pool_of_forty_builds_stops_a_hang_within_a_run_and_one_limit_of_its_ladder(begin):
+def test_a_pool_of_forty_builds_stops_a_hang_within_a_run_and_one_limit_of_its_first_timeout(begin):
     queue_a_break(gate := begin(workers=40 * SHARDS), effect="hangs")
-    ladder = gate.until_open("B")
-    fails_by_a_ladder(gate)
-    assert gate.change("B").ended_at - ladder.opened_at < RUN + HUNG_AT + RUN / 4
+    gate.until_on_trial("B")
+    began = gate.world.now
+    is_failed_soon(gate)
+    assert gate.change("B").ended_at - began < RUN + HUNG_AT + RUN / 4
 
 
-@pytest.mark.parametrize("named", [True, False])
-def test_a_pool_of_forty_builds_has_ladders_only_for_named_tests(begin, named):
-    queue_a_break(gate := begin(workers=40 * SHARDS, named=named))
-    gate.finish()
-    assert bool(gate.verdict("B").second_failure) == named
-
-
-def test_a_verdict_comes_though_the_pool_has_shrunk_below_a_ladders_size(gate):
+def test_a_verdict_comes_though_the_pool_has_shrunk_a_little(gate):
     queue_a_break(gate)
-    gate.until_open("B")
+    gate.until_on_trial("B")
     gate.has_workers(SMALL)
     gate.finish(runs=4)
     gate.expect(merged="AC", failed="B")
 
 
-def test_a_ladder_does_not_starve_a_pool_that_has_shrunk_to_one_build(gate):
+def test_a_trial_does_not_starve_a_pool_that_has_shrunk_to_one_build(gate):
     queue_a_break(gate)
-    gate.until_open("B")
+    gate.until_on_trial("B")
     gate.has_workers(2)
     gate.finish()
     gate.expect(merged="AC", failed="B")
 
 
 @pytest.mark.parametrize("workers", [SMALL, 4 * SHARDS, SHARDS])
-def test_a_pool_that_shrinks_does_not_forget_that_a_rung_has_passed(gate, workers):
-    passes_only_in_later_rungs(gate)
-    gate.until(lambda: "passed" in gate.setbacks("B"))
+def test_a_pool_that_shrinks_does_not_forget_that_its_tree_has_passed(gate, workers):
+    passes_only_later(gate)
+    gate.until(lambda: any(each.state == "passed" for each in gate.builds("ZB")))
     gate.has_workers(workers)
     gate.finish(runs=40)
     gate.expect(merged="B")
@@ -260,64 +246,58 @@ def test_a_pool_that_shrinks_does_not_forget_that_a_rung_has_passed(gate, worker
 
 @pytest.mark.parametrize("workers", [SMALL, 4 * SHARDS, SHARDS])
 @pytest.mark.parametrize("effect", ["breaks", "hangs"])
-def test_a_ladder_goes_on_in_a_pool_that_has_shrunk(gate, workers, effect):
+def test_a_trial_goes_on_in_a_pool_that_has_shrunk(gate, workers, effect):
     queue_a_break(gate, effect=effect)
-    gate.until_open("B")
+    gate.until_on_trial("B")
     gate.has_workers(workers)
-    fails_by_a_ladder(gate, runs=60)
+    is_failed_soon(gate, runs=60)
 
 
-def test_a_suspect_gets_a_ladder_once_the_pool_has_grown(begin):
+def test_a_suspect_is_failed_soon_once_the_pool_has_grown(begin):
     gate = begin(workers=LARGE)
     gate.has_workers(SMALL)
     queue_a_break(gate)
     gate.goes_on(1.2 * RUN)
     gate.has_workers(LARGE)
-    fails_by_a_ladder(gate)
+    is_failed_soon(gate)
 
 
 def test_a_change_that_fails_another_test_each_time_gets_its_verdict(gate):
     gate.name_of = lambda build, test: f"{test}{build.id}"
     queue_a_break(gate)
-    fails_by_a_ladder(gate, runs=8)
+    is_failed_soon(gate, runs=8)
 
 
 def test_a_change_whose_first_failures_were_an_outage_gets_its_verdict(gate):
     gate.has_outages((0, 80))
     queue_a_break(gate)
     gate.until(lambda: gate.change("B").state == "failed", runs=6)
-    # A ladder that the outage voids is followed by the plain proof.
-    assert bool(gate.verdict("B").second_failure) == (set(gate.setbacks("B")) <= {"dropped"})
     gate.finish()
     assert gate.change("C").state == "merged"
 
 
 def test_a_hang_that_always_loses_its_first_builds_gets_its_verdict(gate):
     queue_a_break(gate, effect="hangs")
-    gate.until_open("B")
+    gate.until_on_trial("B")
     gate.goes_on(HUNG_AT - 10)
     lose_all_builds(gate)
-    fails_by_a_ladder(gate)
+    is_failed_soon(gate)
 
 
-def test_many_suspects_leave_most_of_the_pool_to_the_queue(gate):
-    broken, held = "BCDEFGHIJKLMNOPQRSTU", []
-    gate.approve(*broken, effect="breaks")
+def test_many_suspects_all_get_their_verdicts(gate):
+    gate.approve(*(broken := "BCDEFGHIJKLMNOPQRSTU"), effect="breaks")
     gate.approve("A")
-    gate.each_tick = lambda: held.append(sum(each.unfinished for each in gate.ladder_builds))
     gate.finish(runs=2 * len(broken))
     gate.expect(merged="A", failed=broken)
-    # Those that are open go on growing for a while.
-    assert 0 < max(held) < 1.5 * SHARE_IN_ALL * LARGE
 
 
 # A job that tests only what changed.
 
 
-def test_a_ladder_keeps_the_base_on_which_the_change_breaks_a_landed_ones_test(begin):
+def test_a_trial_keeps_the_base_on_which_the_change_breaks_a_landed_ones_test(begin):
     gate = begin(selective=True)
     queue_a_break(gate, only_with="A", tested_with="A")
-    fails_by_a_ladder(gate)
+    is_failed_soon(gate)
 
 
 def test_a_break_that_shows_only_once_its_partner_has_landed(begin):
@@ -326,13 +306,13 @@ def test_a_break_that_shows_only_once_its_partner_has_landed(begin):
     gate.goes_on(RUN - 20)
     gate.approve("B", effect="breaks", only_with="A", tested_with="A")
     gate.approve("C")
-    fails_by_a_ladder(gate, runs=6)
+    is_failed_soon(gate, runs=6)
 
 
 def test_a_break_of_a_withdrawn_changes_test_is_still_found(begin):
     gate = begin(selective=True)
     queue_a_break(gate, tested_with="A")
-    gate.until_open("B")
+    gate.until_on_trial("B")
     gate.withdraw("A")
     gate.finish()
     gate.expect(merged="C", failed="B", withdrawn="A")

@@ -1,0 +1,218 @@
+"""A verdict that comes before its proof is confirmed, or else its change returns with nobody having acted."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.stories.timed import HUNG_AT, LARGE, RUN, SHARDS, TICK, TimedStory
+from tollgate.base.errors import Conflict
+from tollgate.base.wording import FORCED_OFF, JOBS_EDITED
+from tollgate.core import records as r
+from tollgate.core.appeals.proofs import OUT_OF_TIME
+from tollgate.core.appeals.rebuilds import OVERDUE_RUNS
+
+DAY = 86_400
+
+
+@pytest.fixture
+def begin():
+    stories = []
+
+    def begin_story(policy="scouted", *, child=None, effect="breaks", **settings):
+        """It stops at B's verdict. A child of B is called K."""
+        stories.append(gate := TimedStory(policy, **settings))
+        gate.approve("A")
+        gate.approve("B", effect=effect)
+        if child is not None:
+            gate.approve("K", on="B", **child)
+        gate.approve("C")
+        gate.until(lambda: gate.change("B").state == "failed")
+        assert gate.change("B").confirmation == "pending"
+        return gate
+
+    yield begin_story
+    for gate in stories:
+        gate.each_tick = lambda: None
+        gate.finish()
+        gate.the_end()
+
+
+@pytest.fixture
+def gate(begin):
+    return begin()
+
+
+def trouble_ends(gate):
+    gate.origin.patches["B"].effect = "none"
+
+
+def until_settled(gate, runs=6):
+    gate.until(lambda: gate.change("B").confirmation != "pending", runs=runs)
+    return gate.change("B")
+
+
+def returned(gate, name="B"):
+    return gate.world.change(gate.change(name).retried_as)
+
+
+def later_builds(gate):
+    return [each for each in gate.records(r.Planned) if each.purpose in ("proof", "proof_control")]
+
+
+def test_the_pass_behind_lands_at_once_and_the_proof_follows(begin, policy):
+    gate = begin(policy)
+    gate.expect(merged="AC", failed="B")
+    failed = until_settled(gate, runs=2)
+    assert failed.confirmation == "confirmed" and len(failed.upheld_by) == 4
+    assert not gate.workers.jobs or all(each.purpose == "partner" for each in gate.world.state.live())
+    with pytest.raises(Conflict, match="already ended"):
+        gate.withdraw("B")
+
+
+def test_the_proof_goes_on_with_the_builds_that_it_has(begin, policy):
+    gate = begin(policy)
+    running = [each for each in gate.builds("-B") if each.live]
+    gate.approve("D")
+    gate.goes_on(TICK)
+    assert running and all(each.state != "cancelled" for each in running)
+    until_settled(gate)
+    assert sum(each.purpose == "proof_control" for each in later_builds(gate)) <= 2
+
+
+def test_a_hang_costs_the_queue_one_limit(begin):
+    gate = begin(effect="hangs")
+    first = min(each.started_at for each in gate.builds("ZAB") if each.kind == "chain" and each.seats)
+    assert gate.change("C").ended_at - first < HUNG_AT + RUN
+
+
+def test_a_good_change_returns_and_lands_though_it_has_no_pull_request(gate):
+    trouble_ends(gate)
+    gate.finish()
+    assert (gate.change("B").confirmation, returned(gate).state) == ("overturned", "merged")
+    assert gate.commits[-2:] == ["C", "B"]
+
+
+def test_one_lucky_pass_only_calls_for_more_failures(gate):
+    ended = [each for each in gate.builds("ZAB") if not each.live]
+    gate.is_lucky = lambda build: (
+        build in [b for b in gate.builds("ZAB") + gate.builds("+B") if b not in ended][:1]
+    )
+    assert until_settled(gate, runs=12).confirmation == "confirmed" and not gate.change("B").retried_as
+    assert gate.builds("~B")
+
+
+def test_once_it_is_confirmed_only_a_pull_request_returns(gate):
+    until_settled(gate)
+    trouble_ends(gate)
+    gate.hears_appeals_in_time()
+    assert (gate.change("B").confirmation, gate.change("B").retried_as) == ("overturned", None)
+
+
+def test_what_has_returned_gets_the_full_proof_first(gate):
+    trouble_ends(gate)
+    gate.until(lambda: gate.change("B").retried_as)
+    gate.origin.patches["B"].effect = "breaks"
+    gate.approve("D")
+    gate.until(lambda: returned(gate).state == "failed")
+    assert (returned(gate).confirmation, returned(gate).failed_early) == ("confirmed", False)
+
+
+def test_it_can_be_withdrawn_meanwhile(gate):
+    gate.withdraw("B")
+    trouble_ends(gate)
+    assert until_settled(gate).confirmation == "overturned" and not gate.change("B").retried_as
+
+
+def test_failing_controls_delay_the_proof_and_queue_nothing(gate):
+    gate.is_down = lambda build: True
+    lose_all_builds(gate)
+    gate.goes_on(20 * RUN)
+    assert gate.change("B").confirmation == "pending" and len(later_builds(gate)) < 100
+    gate.is_down = lambda build: False
+    assert until_settled(gate, runs=30).confirmation == "confirmed"
+
+
+def lose_all_builds(gate):
+    for job in gate.workers.jobs:
+        gate.workers.restart(job.node)
+    gate.settle()
+
+
+def edit_the_jobs(gate):
+    gate.fail_over(jobs=(replace(gate.world.config.jobs[0], command="other"),))
+
+
+def force_its_main_off(gate):
+    del gate.origin.line[-2:]
+    gate.poll()
+
+
+def have_no_workers_for_a_day(gate):
+    gate.has_workers(0)
+    gate.wait(DAY)
+    gate.has_workers(LARGE)
+
+
+@pytest.mark.parametrize(
+    ("upset", "why"),
+    [
+        (edit_the_jobs, JOBS_EDITED),
+        (force_its_main_off, FORCED_OFF),
+        (have_no_workers_for_a_day, OUT_OF_TIME),
+    ],
+)
+def test_a_verdict_that_cannot_be_proved_does_not_stand(gate, upset, why):
+    upset(gate)
+    failed = until_settled(gate)
+    assert (failed.confirmation, failed.lapsed, failed.overturned_by) == ("overturned", why, ())
+    assert returned(gate).inherited.passes == 7
+    gate.finish()
+    assert (returned(gate).state, returned(gate).confirmation) == ("failed", "confirmed")
+
+
+@pytest.mark.parametrize("is_good", [False, True])
+def test_failovers_and_archiving_at_every_step_change_nothing(gate, is_good):
+    if is_good:
+        trouble_ends(gate)
+    gate.each_tick = lambda: gate.age % 6 or (gate.archives(), gate.fail_over())
+    assert until_settled(gate).confirmation == ("overturned" if is_good else "confirmed")
+
+
+def test_so_does_a_push_from_outside(gate):
+    gate.pushes_to_main("X")
+    assert until_settled(gate).confirmation == "confirmed"
+
+
+def test_a_full_pool_puts_the_proof_off_for_only_so_long(gate):
+    lose_all_builds(gate)
+    gate.has_workers(SHARDS)
+    gate.approve(*(f"N{number}" for number in range(5)))
+    gate.each_tick = lambda: gate.approve(f"M{gate.age}") if len(gate.world.state.queue) < 5 else None
+    until_settled(gate, runs=OVERDUE_RUNS + 24)
+    assert gate.world.state.queue
+    gate.has_workers(LARGE)
+
+
+@pytest.mark.parametrize("pull", [False, True])
+def test_a_child_is_pending_with_its_parent_and_returns_with_it(begin, pull):
+    gate = begin(child={"pull": pull})
+    assert (gate.change("K").reason, gate.change("K").confirmation) == ("parent", "pending")
+    trouble_ends(gate)
+    gate.finish()
+    assert returned(gate, "K").state == "merged" and "".join(gate.commits).endswith("CBK")
+
+
+@pytest.mark.parametrize("pull", [False, True])
+def test_or_is_confirmed_with_it(begin, pull):
+    gate = begin(child={"pull": pull})
+    until_settled(gate)
+    assert gate.change("K").confirmation == "confirmed"
+    assert not gate.world.state.may_return(gate.change("K"))
+
+
+def test_a_selective_job_keeps_its_diff_for_the_proof(begin):
+    gate = begin(selective=True, selects_tests=True)
+    lose_all_builds(gate)
+    assert until_settled(gate).confirmation == "confirmed"
+    assert {each.base for each in later_builds(gate)} == {
+        gate.world.referee.builds[gate.change("B").build].base
+    }
