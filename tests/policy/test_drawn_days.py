@@ -1,4 +1,4 @@
-"""Small days on which a ladder once held the queue for ever. See journal/bugs/new-ladder-stalls.md."""
+"""Small days on which a proof once held the queue for ever. See journal/bugs/new-ladder-stalls.md."""
 
 from collections import Counter
 from pathlib import Path
@@ -79,7 +79,7 @@ def hang_beside_failure():
     return Simulation(day, sim_config(day, squash=True)).run()
 
 
-def test_a_past_outage_does_not_excuse_a_ladders_other_failures_for_ever(hang_beside_failure):
+def test_a_past_outage_does_not_excuse_a_suspects_other_failures_for_ever(hang_beside_failure):
     assert hang_beside_failure.clean
     assert (hang_beside_failure.failed, hang_beside_failure.wrongly_failed) == (1, 0)
 
@@ -91,9 +91,9 @@ def test_a_hang_beside_a_nameless_failure_needs_no_timeout(hang_beside_failure):
 @pytest.mark.parametrize(
     ("name", "squash", "minutes"),
     [
-        pytest.param("flaky-sentries", False, 90, id="flaked sentries are no endless outage"),
-        pytest.param("hang-or-half-a-failure", True, 90, id="quick failures do not end a hang's ladder"),
-        pytest.param("hang-or-failure", False, 90, id="a failure's ladder replaces hung rungs"),
+        pytest.param("flaky-sentries", False, 90, id="flaked controls are no endless outage"),
+        pytest.param("hang-or-half-a-failure", True, 90, id="quick failures do not end a hang's trial"),
+        pytest.param("hang-or-failure", False, 90, id="a failure's trial replaces hung builds"),
         pytest.param("deciders-hang", False, 90, id="and hung deciding builds"),
     ],
 )

@@ -33,7 +33,7 @@ def test_trials_whose_builds_have_failed_make_room_for_those_behind():
 
 def test_a_change_that_a_pass_will_carry_stays_on_the_line_whatever_blame_says(monkeypatch):
     # The first change's verdict takes three runs, and the passes behind it must wait.
-    play = Play(changes(40, 400, {1: defect(0.95)}), THIN).until(2.5)
+    play = Play(changes(40, 400, {1: defect(0.95)}), Queue(thin_chain=True, confirm_first=True)).until(2.5)
     built = {build.change for build in play.chain_builds() if build.state == "passed"}
     carried = min(set(range(2, max(built))) - built)
     monkeypatch.setattr(Blame, "chance", lambda _, entry: float(entry.change.id in (1, carried)))
@@ -42,7 +42,7 @@ def test_a_change_that_a_pass_will_carry_stays_on_the_line_whatever_blame_says(m
 
 
 def test_a_doomed_build_that_is_always_replaced_is_left_alone_in_the_end(monkeypatch):
-    play, doomed = Play(changes(2, 200, {1: defect(0.9)})).until(1.9), []
+    play, doomed = Play(changes(2, 200, {1: defect(0.9)}), Queue(confirm_first=True)).until(1.9), []
 
     def start_again(round):
         planner, state = round.planner, round.planner.state

@@ -114,6 +114,36 @@ def test_so_is_a_control_that_fails_alike(test, vetoes):
     assert is_met(gate, controls_at=(2, 4, 6)) != vetoes
 
 
+@pytest.mark.parametrize("also_names_its_own", [False, True])
+def test_a_known_flake_that_it_fails_too_is_no_veto_beside_a_steady_test(also_names_its_own):
+    gate = begin()
+    gate.world.state.flaky_tests["flaky"] = 1
+    gate.name_of = lambda build, test: test if also_names_its_own else "flaky"
+    gate.each_tick = lambda: [
+        gate.workers.show(job, (Symptom(job.shard, 1, "flaky"),))
+        for job in gate.workers.jobs
+        if gate.name(job.run.build) == "ZAB" and not job.held.symptoms
+    ]
+    gate.shard_ends(gate.workers.history[starts_control(gate).id][-1], 0, "failed", "flaky")
+    assert is_met(gate, controls_at=(2, 4, 6)) == also_names_its_own
+
+
+@pytest.mark.parametrize(("outcome", "vetoes"), [("timeout", True), ("failed", False)])
+def test_a_control_that_fails_a_named_test_is_unlike_a_hang(outcome, vetoes):
+    gate = begin()
+    gate.origin.patches["B"].effect = "hangs"
+    gate.shard_ends(
+        gate.workers.history[starts_control(gate).id][-1], 0, outcome, None if vetoes else "flaky"
+    )
+    assert is_met(gate, (0, 0, 4, 4, 8, 8, 12, 12), (2, 4, 6), until=2 * RUN) != vetoes
+
+
+def test_the_pass_of_a_single_shard_is_no_veto():
+    gate = begin()
+    gate.planner.start(gate.tree("AB"), "scout", 0, "another shard", only=[0])
+    assert is_met(gate)
+
+
 def test_even_one_that_has_been_excused_since():
     gate = begin()
 

@@ -46,8 +46,8 @@ def check_short_rule(history: History, findings: Findings, verdict: Event, decid
     # An outage that ended before these failures began is no sign of trouble.
     since = min((each.planned["index"] for each in failures), default=0)
     without = history.controls.get((suspect.parent, suspect.change), ())
-    struck = [c for c in without if has_failed(c) and c.planned["index"] > since and common & c.told.keys()]
-    require(not struck, "a control had failed the same test without it")
+    struck = [c for c in without if has_failed(c) and c.planned["index"] > since and common <= c.told.keys()]
+    require(not (common and struck), "a control had failed the same test without it")
     change = history.changes[verdict["change"]]
     has_returned = change.approval and change.approval.get("retry_of")
     require(not (has_returned or is_of_ci(deciding)), "it had to have the full proof first")

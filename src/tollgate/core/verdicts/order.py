@@ -52,6 +52,9 @@ class Order:
         without = controls.of(state, suspect)
         return Order(state, [*state.chain_builds(suspect)], without, own)
 
+    def failed_alike(self, controls: Iterable[Build]) -> list[Build]:
+        return failed_alike(controls, self.failures, self.state.flaky_tests)
+
     def runs_all_of(self, build: Build, other: Build) -> bool:
         return self._has_one_diff or self.state.selects_all_of(build, other)
 

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from tollgate.core.model import HUNG, Build
 from tollgate.core.state import State
 from tollgate.core.verdicts.order import Order, begins_after
-from tollgate.core.verdicts.tally import failed_alike
+from tollgate.core.verdicts.tally import common_signs
 
 # A failure mostly ends sooner than a pass, and a timeout far later.
 FAILURES, TIMEOUTS, PASSES = 8, 6, 6
@@ -63,9 +63,19 @@ def lacking(order: Order) -> tuple[int, int]:
 
 def lacking_late(order: Order, hoped_for: Sequence[Build] = ()) -> int:
     """How many more failures must begin after a control's pass, if the builds that are `hoped_for` fail."""
-    builds, passed = (*order.failures, *hoped_for), order.passed_controls
-    late = sum(any(begins_after(each, control) for control in passed) for each in builds)
-    return 0 if hangs_in_turn(order) else max(0, LATE_FAILURES - late)
+    passed, count = order.passed_controls, 0
+    for build in order.tries:
+        if build in order.failures or build in hoped_for:
+            count += any(begins_after(build, control) for control in passed)
+        elif _may_soon_pass(build, passed):
+            # Failures end sooner than passes, so those that began after it would be no fair sample.
+            break
+    return 0 if hangs_in_turn(order) else max(0, LATE_FAILURES - count)
+
+
+def _may_soon_pass(build: Build, controls: Sequence[Build]) -> bool:
+    is_overtaken = any(each.started_index > build.started_index for each in controls)
+    return build.state == "running" and not (build.excused or build.symptoms or is_overtaken)
 
 
 def hangs_in_turn(order: Order) -> bool:
@@ -98,7 +108,9 @@ def _least(order: Order) -> int:
     if order.passed_controls and untried_machine(order):
         return UNSTEADY
     causes = [each.failure.cause for each in order.failures if each.failure]
-    share = _share_of_flakes(state, max(causes, key=causes.count))
+    # A build may name several tests, and the steadiest of those that nearly all name is the best evidence.
+    named = common_signs(order.failures) - {HUNG}
+    share = min(_share_of_flakes(state, each) for each in named or [max(causes, key=causes.count)])
     return min(math.ceil(math.log(BY_CHANCE, share)), UNSTEADY) if share else 0
 
 
@@ -114,7 +126,7 @@ def _share_of_flakes(state: State, cause: str) -> float:
 
 def _doubts(order: Order) -> int:
     """The suspect's passes, and the controls that failed as it did."""
-    return len(order.passes) + len(failed_alike(order.controls, order.failures)) * bool(order.passed_controls)
+    return len(order.passes) + len(order.failed_alike(order.controls)) * bool(order.passed_controls)
 
 
 def untried_machine(order: Order) -> str | None:

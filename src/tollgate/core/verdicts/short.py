@@ -12,6 +12,7 @@ full proof. See journal/verdict-first.md.
 """
 
 import math
+from collections import Counter
 from itertools import islice
 from typing import NamedTuple
 
@@ -39,7 +40,7 @@ CONTROL_GAP, LONGEST = 0.2, 1.6
 # Late builds are timed to fail within this span after the first control's pass. They start so far apart
 # until one build has failed, and then closer.
 LATE_SPAN, LATE_GAP, LAST_GAP = 0.1, 0.1, 0.05
-# A prefix that fails so often in other ways is hardly sound.
+# A prefix that fails so often in one other way is hardly sound.
 MOST_FAILED_CONTROLS = 3
 
 
@@ -83,19 +84,18 @@ class ShortRule:
     def is_vetoed(self) -> bool:
         """By what its own builds and controls show. The full proof must then come first."""
         order = self._order
-        if self._state.health == "red" or any(each.state == "passed" for each in order.own):
+        whole = (each for each in order.own if not (each.only or each.focus))
+        if self._state.health == "red" or any(each.state == "passed" for each in whole):
             return True
-        if (
-            sum(each.state == "failed" for each in order.controls) >= MOST_FAILED_CONTROLS
-            and not self._passed
-        ):
+        causes = Counter(each.failure.cause for each in order.controls if each.failure and not each.excused)
+        if max(causes.values(), default=0) >= MOST_FAILED_CONTROLS and not self._passed:
             return True
         if not (failures := self._failures):
             return False
         # An excused control met the trouble of its own time, which may have been that of these failures.
-        since = failures[0].started_index
+        since, flaky = failures[0].started_index, self._state.flaky_tests
         ended = (each for each in order.controls if not each.excused or each.ended_index > since)
-        return bool(alike(ended, failures) or shows_alike(order.controls, failures))
+        return bool(alike(ended, failures, flaky) or shows_alike(order.controls, failures, flaky))
 
     def grounds(self) -> Grounds | None:
         """None unless the rule is met."""
@@ -113,7 +113,9 @@ class ShortRule:
     def _awaited(self) -> list[Build]:
         """Failures end sooner than passes, so the first builds to end would be no fair sample."""
         eighth = self._failures[FAILURES - 1].started_index
-        earlier = (each for each in self._tries if each.state == "running" and each.started_index < eighth)
+        earlier = (
+            each for each in self._order.tries if each.state == "running" and each.started_index < eighth
+        )
         return [each for each in earlier if self._now < self._overdue_at(each)]
 
     def _overdue_at(self, build: Build) -> float:
@@ -132,7 +134,7 @@ class ShortRule:
             if each.state in ("passed", "failed") and each.ended_index > since
             if each.candidate == state.root_id or state.candidates[each.candidate].landed
         ]
-        failed = len(alike(ended, self._failures))
+        failed = len(alike(ended, self._failures, state.flaky_tests))
         return failed >= OTHERS and failed > SHARE_OF_OTHERS * len(ended)
 
     def starts(self) -> Starts:

@@ -12,30 +12,48 @@ from tollgate.core.verdicts.passes_owed import NOTHING_OWED, PassesOwed
 STUCK_PER_FAILURE = 2
 
 
-def failed_alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Build]:
+def failed_alike(
+    others: Iterable[Build], failures: Sequence[Build], flaky: Container[str] = ()
+) -> list[Build]:
     """An outage that looks just like these failures may have caused them too, though it was not seen to."""
     counted = (
         each
         for each in others
         if not each.excused or (each.in_outage and any(failed.failed_like(each) for failed in failures))
     )
-    return alike(counted, failures)
+    return alike(counted, failures, flaky)
 
 
-def shows_alike(controls: Sequence[Build], failures: Sequence[Build]) -> bool:
+def common_signs(failures: Sequence[Build], flaky: Container[str] = ()) -> set[str]:
+    """The tests that most of them named, and `HUNG` if most fell silent.
+
+    A `flaky` test is left out if a steady one failed as often, since that alone would have failed them.
+    """
+    signs = Counter(sign for each in failures for sign in _all_signs(each))
+    steady = max((count for sign, count in signs.items() if sign != HUNG and sign not in flaky), default=0)
+    common = (sign for sign, count in signs.items() if 2 * count > len(failures))
+    return {sign for sign in common if sign not in flaky or signs[sign] > steady}
+
+
+def _all_signs(build: Build) -> set[str]:
+    return {*build.named_at, HUNG} if build.silent_index else {*build.named_at}
+
+
+def shows_alike(controls: Sequence[Build], failures: Sequence[Build], flaky: Container[str]) -> bool:
     """Whether one that is still running shows a sign that most of these did, and that no pass has shown."""
-    signs = Counter(sign for each in failures for sign in _signs(each) | {*each.named_at})
-    common = {sign for sign, count in signs.items() if 2 * count > len(failures)}
+    common = common_signs(failures, flaky)
     common.difference_update(*(_signs(each) for each in controls if each.state == "passed"))
     return any(each.live and not common.isdisjoint(_signs(each)) for each in controls)
 
 
-def alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Build]:
-    """Those of `others` that failed, but for any whose names show that it had another cause."""
-    named = Counter(test for each in failures for test in each.named_at)
-    common = {test for test, count in named.items() if 2 * count > len(failures)}
-    failed = (each for each in others if each.reason in ("tests", "timeout"))
-    return [each for each in failed if not (common and each.named_at and common.isdisjoint(each.named_at))]
+def alike(others: Iterable[Build], failures: Sequence[Build], flaky: Container[str] = ()) -> list[Build]:
+    """Those of `others` that failed, but for any whose signs show that it had another cause."""
+    if not (failed := [each for each in others if each.reason in ("tests", "timeout")]):
+        return []
+    if names := common_signs(failures, flaky) - {HUNG}:
+        return [each for each in failed if not (each.named_at and names.isdisjoint(each.named_at))]
+    has_only_hung = 2 * sum(not each.failed_index for each in failures) > len(failures)
+    return [each for each in failed if each.silent_index or not (has_only_hung and each.named_at)]
 
 
 class Tally(NamedTuple):
@@ -77,7 +95,7 @@ def tally(
     failed = [each for each in failed if not (each.failure and 0 < (each.failure.silence or 0) <= quietest)]
     # A service that comes and goes may also have caused the failures that no red spell covered.
     excuses = sum(each.is_explained and bool(each.failure) and not each.in_outage for each in tries)
-    failed_controls = alike((each for each in controls if not each.is_explained), failed)
+    failed_controls = _forgiving((each for each in controls if not each.is_explained), failed)
     excuses += len(failed_controls)
     # What has failed a control too is no new failure.
     weight = 1 if failed_controls else limits.passes_per_failure
@@ -88,6 +106,13 @@ def tally(
     return counted._replace(
         failures=max(0, len(weights) - len(scouts)), owed=sum(weights), stopped_after=stopped_after
     )
+
+
+def _forgiving(controls: Iterable[Build], failures: Sequence[Build]) -> list[Build]:
+    """As `alike`, by names alone. A replay must count these as it always has."""
+    names = common_signs(failures) - {HUNG}
+    failed = (each for each in controls if each.reason in ("tests", "timeout"))
+    return [each for each in failed if not (names and each.named_at and names.isdisjoint(each.named_at))]
 
 
 def _failed_scouts(own: Sequence[Build], limits: Thresholds) -> list[Build]:

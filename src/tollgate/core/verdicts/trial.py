@@ -7,7 +7,7 @@ from typing import NamedTuple
 from tollgate.core.model import Build
 from tollgate.core.verdicts import controls, proof
 from tollgate.core.verdicts.order import Order, begins_after
-from tollgate.core.verdicts.tally import failed_alike, unstuck
+from tollgate.core.verdicts.tally import unstuck
 
 # The last control is timed to end this share of a run after the deciding build.
 MARGIN = 0.1
@@ -19,6 +19,8 @@ CONTROL_COPIES, DECIDING_COPIES = 3, 2
 # The full proof starts builds with the suspect and without it in rounds, about this share of a run apart.
 # One bad spell of a flapping service would strike all that began together.
 ROUND_GAP, LEAST_GAP_SECONDS = 0.15, 0.05
+# A large pool that waits for the full proof has its rounds closer. Its first builds are spread over a run.
+CLOSE_GAP = 0.07
 # Builds that wait for workers would all begin together.
 MOST_WAITING = 4
 # Of each side, in a hurry. Among so many builds, one is likely to straggle, flake or be lost.
@@ -70,7 +72,8 @@ class Trial:
             in_a_hurry and len(order.failures) >= PROMPT_TRIES and not self._is_in_doubt()
         )
         run = control.seconds if control else state.trend.median_run_seconds
-        return self._with_round(needs, run, SPARES * (in_a_hurry and has_room)) if is_likely else needs
+        gap = CLOSE_GAP if has_copies else ROUND_GAP
+        return self._with_round(needs, gap * run, SPARES * (in_a_hurry and has_room)) if is_likely else needs
 
     def _late_builds(self) -> int:
         """The rounds that are left would begin late enough too."""
@@ -128,38 +131,38 @@ class Trial:
             return self._one_control()
         return Needs(1)
 
-    def _with_round(self, needs: Needs, run: float, spares: int) -> Needs:
+    def _with_round(self, needs: Needs, gap: float, spares: int) -> Needs:
         """Adds what the full proof lacks, if its next round is due."""
         failures, passes = proof.lacking(self._order)
         if (failures or passes) and self._is_in_doubt():
             return self._one_control()
         # A long proof has its rounds twice as often.
         if failures + len(self._order.failures) >= proof.UNSTEADY:
-            run /= 2
+            gap /= 2
         live_controls = [each for each in self._controls if each.live]
         lacks_build = bool(failures) and failures + spares > proof.times_begun(self._live)
         lacks_control = bool(passes) and passes + spares > proof.times_begun(live_controls)
         # Once a control has failed, one bad spell must not fail a row of builds unseen.
-        lacks_control |= lacks_build and bool(failed_alike(self._controls, self._order.failures))
+        lacks_control |= lacks_build and bool(self._order.failed_alike(self._controls))
         waiting = sum(each.state == "waiting" for each in (*self._live, *live_controls))
         if not (lacks_build or lacks_control) or waiting >= MOST_WAITING:
             return needs
-        if (due := self._next_round_at(run)) > self._now:
+        if (due := self._next_round_at(gap)) > self._now:
             return needs._replace(next_round_at=due)
-        next_round_at = self._now + max(ROUND_GAP * run / 2, LEAST_GAP_SECONDS)
+        next_round_at = self._now + max(gap / 2, LEAST_GAP_SECONDS)
         needs = needs._replace(builds=max(needs.builds, lacks_build), next_round_at=next_round_at)
         if not lacks_control:
             return needs
         running = len(live_controls)
         return needs._replace(serving=running, controls=running + 1, controls_at=self._now)
 
-    def _next_round_at(self, run: float) -> float:
+    def _next_round_at(self, gap: float) -> float:
         builds = (*self._order.tries, *self._controls)
         last = max(each.planned_at for each in builds)
         # A clock that went back must not put it off.
         if last > self._now or not any(each.live for each in builds):
             return self._now
-        return last + max(uneven(ROUND_GAP * run, len(builds)), LEAST_GAP_SECONDS)
+        return last + max(uneven(gap, len(builds)), LEAST_GAP_SECONDS)
 
     def _one_control(self) -> Needs:
         return Needs(0, self._serving(), 1, self._now)
@@ -170,7 +173,7 @@ class Trial:
         last = max(ended, key=lambda each: each.ended_index, default=None)
         if not last or last.state == "passed" or controls.has_passed_copy(self._state, last):
             return False
-        return not last.named_at or bool(failed_alike([last], self._order.failures))
+        return not last.named_at or bool(self._order.failed_alike([last]))
 
     def _serving(self, begun_from: float = -math.inf) -> int:
         return sum(

@@ -8,7 +8,7 @@ from tollgate.lab.sim.attempts import Attempt, Json, Path, promise
 FAILURES, CONTROLS, MACHINES = 8, 2, 2
 # In runs, by the length of the first control.
 SPREAD, OVERDUE = 0.08, 1.1
-DAY = 86_400
+DAY, ROUNDING = 86_400, 0.001
 
 
 @dataclass
@@ -47,12 +47,16 @@ class PendingReferee:
         first = min(controls, key=lambda each: each.ended)
         promise(3, any(each.ended > first.ended for each in failures), f"{what} with no late failure")
         starts = sorted(each.started_at for each in failures)
-        promise(3, starts[-1] - starts[0] >= SPREAD * first.seconds, f"{what} on builds that began together")
+        promise(
+            3,
+            starts[-1] - starts[0] >= SPREAD * first.seconds - ROUNDING,
+            f"{what} on builds that began together",
+        )
         machines = {machine for each in failures for machine in each.failed_on}
         promise(3, len(machines) >= MACHINES, f"{what} on one machine")
         eighth = sorted(each.started for each in failures)[FAILURES - 1]
         awaited = (each for each in own if each.state == "live" and 0 < each.started < eighth)
-        are_overdue = all(now - each.started_at >= OVERDUE * first.seconds for each in awaited)
+        are_overdue = all(now - each.started_at >= OVERDUE * first.seconds - ROUNDING for each in awaited)
         promise(3, are_overdue, f"{what}, though one of its first builds may yet pass")
         promise(3, self._holds_up_a_pass(deciding.path), f"{what}, though no pass waits behind it")
 

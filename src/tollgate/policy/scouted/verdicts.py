@@ -17,6 +17,8 @@ ALIKE = 3
 FEWEST_FAILURES = 4
 # Failures that span this share of a run are not those of a short outage.
 LASTING = 0.75
+# A control that has run so many times as long as a suspect takes to fail has got past that test.
+PAST = 1.25
 
 
 def known_outcome(round: Round, candidate: Candidate) -> float | None:
@@ -33,14 +35,19 @@ def known_outcome(round: Round, candidate: Candidate) -> float | None:
     ahead = state.candidates[candidate.parent or 0]
     # One outage fails all the copies that begin together, and names no test.
     failed = [build for build in failed if build.named_at or round.job.is_blind]
-    if (
-        len(failed) > 1
-        and (ahead is state.root or state.passed(ahead))
-        and _is_a_defect(failed, round.job.run)
-        and not _seem_flakes(round, candidate, failed)
-    ):
-        return 1.0 if len(failed) >= FEWEST_FAILURES else None
-    return None
+    if len(failed) < FEWEST_FAILURES or not _is_a_defect(failed, round.job.run):
+        return None
+    is_sound = ahead is state.root or state.passed(ahead) or _controls_got_past(round, candidate, failed)
+    return 1.0 if is_sound and not _seem_flakes(round, candidate, failed) else None
+
+
+def _controls_got_past(round: Round, suspect: Candidate, failed: Sequence[Build]) -> bool:
+    """Whether its prefix has run for well beyond the point at which it fails, and shown nothing."""
+    state, point = round.planner.state, PAST * max(each.seconds for each in failed)
+    ahead = state.builds_of(state.candidates[suspect.parent or 0])
+    own = [each for each in ahead if each.subject == suspect.change]
+    ages = ((each.ended_at or round.planner.now) - each.began_at for each in own if each.began_at is not None)
+    return sum(age > point for age in ages) > 1 and not any(each.binds or each.symptoms for each in own)
 
 
 def _is_a_defect(failed: Sequence[Build], run: float) -> bool:
