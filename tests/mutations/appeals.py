@@ -4,6 +4,7 @@ from tests.mutations.mutation import Mutation
 
 STORIES, LEADER = "tests/stories/test_appeals.py", "tests/coordinator/test_appeals.py"
 FORGES, CI = "tests/forge/test_overturns.py", "tests/ci/test_overturns.py"
+TREES, PENDING = "tests/coordinator/test_failed_trees.py", "tests/coordinator/test_pending_verdicts.py"
 
 LISTED = {
     ("core/appeals/apply_appeals.py", STORIES): [
@@ -61,11 +62,21 @@ LISTED = {
     ("coordinator/merging/probes.py", LEADER): [
         ("what was forced off is not rebuilt", "if build.is_of_appeal and", "if False and"),
     ],
-    ("coordinator/landing/failed_trees.py", LEADER): [
+    ("coordinator/landing/failed_trees.py", TREES): [
         ("a landing keeps the commits that it fails", "each.id in failing or ", ""),
         ("a verdict keeps its commit", " or self._is_wanted(each.commit)}", "}"),
         ("a withdrawn commit is let go", "not (is_unwanted or ", "not ("),
         ("what was forced off is let go", " or failed.failed_on in self._off_main", ""),
+    ],
+    ("coordinator/restore/appeals.py", PENDING): [
+        ("a restore keeps a confirmation", "if told.upheld_by and", "if False and"),
+    ],
+    ("coordinator/landing/outbox.py", PENDING): [("the origin gets a confirmation", " | Upheld", "")],
+    ("coordinator/landing/queue_pins.py", PENDING): [
+        ("a new leader saves a confirmation", "in lately_upheld(self._state))", "in ())"),
+    ],
+    ("coordinator/service/commands.py", PENDING): [
+        ("only a saved confirmation refuses a withdrawal", "meant.upheld_by\n", "False\n"),
     ],
     ("ci/preparer.py", CI): [("a purged commit is not pushed", "if build.is_spare:", "if False:")],
     ("coordinator/service/commands.py", FORGES): [
