@@ -16,7 +16,6 @@ from tests.coordinator.test_appeals import (  # noqa: F401
 from tollgate.coordinator.landing import queue_pins
 from tollgate.git.origin import failed_commits
 
-pytestmark = pytest.mark.usefixtures("quick_appeals")
 FAILED = "refs/tollgate/branches/main/@failed/"
 
 
@@ -30,6 +29,7 @@ def is_kept(site, change):
     return bool(site.host.git("for-each-ref", "--contains", change.commit, FAILED))
 
 
+@pytest.mark.usefixtures("quick_appeals")
 @pytest.mark.parametrize("after", ["a failover", "a restore"])
 async def test_a_change_returns_on_an_empty_disk_though_its_branch_was_pruned(site, after):
     await lead_until_caught_up(site)
@@ -48,11 +48,12 @@ async def test_a_change_returns_on_an_empty_disk_though_its_branch_was_pruned(si
 
 
 async def test_a_change_that_fails_inside_a_landings_push_is_kept_by_that_push(site):
-    state = (await site.elect()).leader.engine.state
-    site.farm.holds_rebuilds = True
+    engine = (await site.elect()).leader.engine
+    state, planner = engine.state, engine.view.planner
     await site.ask(lambda service: service.pause("until all is decided"))
     _, failed, last = [await site.approve(site.host.change(name)) for name in ("A", "broken", "C")]
-    await until(lambda: state.next_build > 10 and not state.live_builds)
+    trees = state.changes[failed.id].candidates
+    await until(lambda: trees and planner.is_proven(state.candidates[trees[-1]]) and not state.live_builds)
     await site.ask(lambda service: service.resume(every=True))
     await site.verdict(last.id)
     assert (await site.events("landing_intended"))[0]["landing"]["sequels"]

@@ -105,7 +105,9 @@ async def test_a_withdrawal_is_refused_as_needless_only_once_the_origin_has_the_
 
 async def test_a_new_leader_takes_a_confirmation_to_the_origin_that_the_last_did_not(site):
     leader = await site.elect()
-    await fails_early(site)
+    failed = await fails_early(site)
+    # The end of its search for a partner would write its ending again too.
+    await until(lambda: leader.leader.engine.state.changes[failed.id].searched)
     trap = leader.trap("after store upheld")
     await proof_goes_on(site, is_mended=False)
     await until(lambda: trap.sprung)
