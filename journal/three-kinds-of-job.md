@@ -83,11 +83,11 @@ Those are the last `max_carry` changes, so the work does not grow with the queue
 | Refuse a job that states no kind | `tollgate up --job CMD` must work with no other key, and the interface says that the diff may be made to show more. |
 | Run the job again on the true base, if it read the made one | On paper. It is sound, but a job runs once a shard, and one that has both a suite and a rule would take twice as long. |
 | Try a change on both bases, in `tollgate check` | Built for `[ci]`, where it costs one more build, and only if the trial's new file has failed. Not built for jobs: `check` has no worker, and would take two runs where it takes seconds. |
-| **A gate that an earlier release has led waits until each job states its kind** | Chosen. It is the pause that asks for `sealed`, and it now holds under `[ci]` too. `sees_every_file = true` is the third answer, and changes nothing else. |
+| A gate that an earlier release has led waits until each job states its kind | Built as commit b4605003, and undone. It added a third key, `sees_every_file`, to the pause that asks for `sealed`. No rule could then stop working unless someone had chosen that. But that pause is specified to end once each job says `sealed`, so a script that did just that left the gate paused. It did nothing for a new gate. |
 
-So no rule that worked under 0.6.0 stops working unless someone has chosen that. The price is one more key in each upgrade, and a script that adds only `sealed` leaves the gate paused. A new gate is told by `init`, `up` and `check`, and the rest is [an assumption](../docs/promises.md#what-the-gate-cant-tell).
+The pause for `sealed` names the rule, and `init`, `up` and `check` do too. A gate under `[ci]` has no such pause. So this stays [an open bug](../docs/known-issues.md), and making the key a required step of the upgrade is the one fix that is known.
 
-A trial can't replace the question, since it finds only a rule that its change breaks. `experiments/finding_rules.sh` tried four rules:
+A trial can't replace asking, since it finds only a rule that its change breaks. `experiments/finding_rules.sh` tried four rules:
 
 | The trial's change | `towncrier check` 26.9 | "Edit the changelog" | "News if `src/` changes" | "The client if the schema changes" |
 | --- | --- | --- | --- | --- |

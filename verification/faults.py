@@ -467,8 +467,7 @@ def upgrade(scene: Scene):
     standbys = [node for node in gate.nodes("coordinator") if node not in leader]
     settings = gate.folder / "tollgate.toml"
     if "\nsealed = " not in (text := settings.read_text()):
-        kind = "" if "\nruns_all_tests = true" in text else "sees_every_file = true\n"
-        settings.write_text(text.replace("[[jobs]]\n", f"[[jobs]]\nsealed = true\n{kind}"))
+        settings.write_text(text.replace("[[jobs]]\n", "[[jobs]]\nsealed = true\n"))
     try:
         for node in gate.nodes("store") + gate.nodes("cell") + standbys + leader:
             gate.kill([node], signal.SIGTERM)

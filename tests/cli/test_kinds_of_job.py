@@ -8,7 +8,7 @@ from tests.cluster.harness import Gate, Project, tollgate
 from tollgate.base.config import parse_config
 from tollgate.base.errors import TollgateError
 from tollgate.core.model import Pause
-from tollgate.core.pause_wording import missing_choices_in_words, pause_in_words, red_main_in_words
+from tollgate.core.pause_wording import pause_in_words, red_main_in_words
 
 REPO = '[repo]\nurl = "origin"\n'
 JOB, CI = '[[jobs]]\nname = "unit"\ncommand = "test"\n', '[ci]\nchecks = ["test"]\n'
@@ -19,7 +19,7 @@ def gives_the_hint(words):
     return all(each in words for each in (*hints, "always passes"))
 
 
-@pytest.mark.parametrize("key", ["", "runs_all_tests", "selects_tests", "sees_every_file"])
+@pytest.mark.parametrize("key", ["", "runs_all_tests", "selects_tests"])
 def test_init_and_check_say_so_until_the_job_declares_its_kind(tmp_path, key):
     origin, folder = Project(tmp_path).origin, tmp_path / "etc"
     assert gives_the_hint(tollgate("init", "--dir", folder, "--repo", origin, "--job", "true").stderr)
@@ -43,21 +43,16 @@ def test_so_does_the_pause_of_a_red_main(table, name):
         return red_main_in_words(parse_config(REPO + table + key, "test"), 7)
 
     assert gives_the_hint(words()) and name in words() and "change 7" not in words()
-    assert gives_the_hint(words("sees_every_file = true"))
     assert "change 7 selects" in words("selects_tests = true")
     assert "diff" not in words("runs_all_tests = true") and "change 7" not in words("runs_all_tests = true")
 
 
 def test_the_pause_of_an_upgraded_gate_warns_of_rules_that_would_always_pass():
-    words = pause_in_words(
-        Pause("sealing_choice", missing_choices_in_words(parse_config(REPO + JOB, "test")))
-    )
-    assert gives_the_hint(words)
-    assert all(each in words for each in ("$TOLLGATE_TRUE_BASE", "sees_every_file", "`sealed = true`"))
+    words = pause_in_words(Pause("sealing_choice", "unit"))
+    assert all(each in words for each in ("every file", "$TOLLGATE_TRUE_BASE", "always passes"))
 
 
-@pytest.mark.parametrize("other", ["runs_all_tests", "sees_every_file"])
 @pytest.mark.parametrize("table", [JOB, CI])
-def test_a_job_has_one_kind(table, other):
+def test_a_job_has_one_kind(table):
     with pytest.raises(TollgateError, match="can't both be true"):
-        parse_config(f"{REPO}{table}{other} = true\nselects_tests = true", "test")
+        parse_config(f"{REPO}{table}runs_all_tests = true\nselects_tests = true", "test")

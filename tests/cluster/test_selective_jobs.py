@@ -305,15 +305,10 @@ def test_a_good_edit_of_a_file_that_main_has_moved_lands_though_another_package_
     assert ending_or_pause(api, good) == "merged"
 
 
-LIKE_A_SELECTOR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a selector asks git the same")
-LIKE_A_BREAK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a check of contents ends the same"
-)
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
 
-@pytest.mark.parametrize(
-    "diff", [OWN, pytest.param(CHANGED, marks=LIKE_A_SELECTOR)], ids=["true base", "origin/main"]
-)
+@pytest.mark.parametrize("diff", [OWN, pytest.param(CHANGED, marks=OPEN)], ids=["true base", "origin/main"])
 def test_changes_without_the_news_file_that_the_job_demands_fail(gate, project, diff):
     gate.job += f"; ! {diff} | grep -q ^a/ || {diff} | grep -q ^news/"
     api = gate.up()
@@ -420,7 +415,7 @@ def test_an_outage_fails_no_change_under_a_job_that_selects_only_modified_files(
     assert api.change(good)["state"] == "queued"
 
 
-@pytest.mark.parametrize("runs_all_on_main", [True, pytest.param(False, marks=LIKE_A_BREAK)])
+@pytest.mark.parametrize("runs_all_on_main", [True, pytest.param(False, marks=OPEN)])
 @pytest.mark.parametrize("selects", ["--diff-filter=AD", "--ignore-all-space"])
 def test_nor_under_one_that_selects_by_what_was_done_to_a_file(
     gate, project, tmp_path, selects, runs_all_on_main

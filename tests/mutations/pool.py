@@ -187,10 +187,6 @@ LISTED = {
         "tests/stories/test_sealing_choice.py",
         ("an upgraded gate waits for `sealed`", "self._state.awaits_sealing_choice and", "False and"),
     ),
-    "core/pause_wording.py": (
-        "tests/stories/test_sealing_choice.py",
-        ("and for each job's kind", "if (silent := config.silent_on_kind) else", "if (silent := []) else"),
-    ),
     "core/outcomes.py": (
         RECONCILER,
         ("a result names the worker's tree", "**asdict(self)", '**asdict(self) | {"tree": "a" * 40}'),

@@ -1,4 +1,4 @@
-"""A lock in /tmp and a rule about changed files stop working with the upgrade, and not in silence."""
+"""A lock in /tmp or the home stops working with the upgrade, so that must not pass in silence."""
 
 import pytest
 from msgspec.structs import replace
@@ -32,31 +32,20 @@ def test_an_upgraded_gate_waits_until_each_job_says(leaders, waits_for):
     begin_format(state := State(format=6), FORMAT)
     for epoch, seals in enumerate(leaders, 1):
         jobs = (
-            Job(name=name, command="x", sealed=it, sees_every_file=True)
-            for name, it in zip(("lint", "test"), seals, strict=True)
+            Job(name=name, command="x", sealed=it) for name, it in zip(("lint", "test"), seals, strict=True)
         )
         config = Config(repo=Repo(url="x"), jobs=tuple(jobs))
-        apply(state, Elected(0, epoch, "a", jobs_say_sealed=config.has_upgrade_choices))
+        apply(state, Elected(0, epoch, "a", jobs_say_sealed=not config.silent_on_sealing))
     pause = Pauses(config, state).find("sealing_choice")
-    assert (pause and pause.detail.rpartition(": ")[2].removesuffix(".")) == waits_for
+    assert (pause and pause.detail) == waits_for
 
 
-@pytest.mark.parametrize("key", ["", "runs_all_tests", "selects_tests", "sees_every_file"])
-@pytest.mark.parametrize("is_on_a_ci", [False, True])
-def test_and_until_each_states_its_kind(key, is_on_a_ci):
-    kind = {key: True} if key else {}
-    jobs = Job(command="x", sealed=True, **kind), Job(name="b", command="x", sealed=True, runs_all_tests=True)
-    tester = {"ci": Ci(checks=("build",), **kind)} if is_on_a_ci else {"jobs": jobs}
-    config = Config(repo=Repo(url="x"), **tester)
-    pause = Pauses(config, State(awaits_sealing_choice=True)).find("sealing_choice")
-    assert config.has_upgrade_choices == (not pause) == bool(key)
-    if pause:
-        assert f"diff of {'[ci]' if is_on_a_ci else 'job test'}," in pause.detail
-        assert "always passes" in pause.detail and "sealed" not in pause.detail
+def test_a_gate_on_a_ci_has_nothing_to_choose():
+    config = Config(repo=Repo(url="x"), ci=Ci(checks=("build",)))
+    assert not Pauses(config, State(awaits_sealing_choice=True)).find("sealing_choice")
 
 
 def test_to_say_true_voids_no_build():
     config = Config(repo=Repo(url="x"), jobs=(Job(command="x"),))
     true, false = (replace(config, jobs=(Job(command="x", sealed=it),)).job_digest for it in (True, False))
     assert config.job_digest == true != false
-    assert replace(config, jobs=(Job(command="x", sees_every_file=True),)).job_digest == true

@@ -6,7 +6,6 @@ import shutil
 import tarfile
 
 import msgspec
-from msgspec.structs import replace
 
 from tests.cluster.harness import Gate, Project, tollgate, until
 from tests.git.rig import FENCE
@@ -25,12 +24,6 @@ OF_A_CHANGE = ("id", "commit", "key", "title", "covers", "state", "build", "reas
 OF_A_BUILD = ("id", "kind", "base", "ahead", "change", "tree", "state", "job")
 
 
-def with_kinds(config):
-    """The changelog's second step."""
-    jobs = tuple(replace(job, sees_every_file=not job.runs_all_tests) for job in config.jobs)
-    return replace(config, jobs=jobs)
-
-
 class OldData:
     def __init__(self, folder, stored_format, store, name=None):
         self.files, self.stored_format, self.store = folder / "kept", stored_format, store
@@ -43,7 +36,7 @@ class OldData:
         self.ids = {change["key"]: change["id"] for change in self.answers["changes"]}
         # The changelog's first step.
         edits = {"repo": {"url": str(project.origin)}, "jobs": {"sealed": True}}
-        self.config = with_kinds(load_config(self.files / "settings.toml", edits))
+        self.config = load_config(self.files / "settings.toml", edits)
 
     def install(self, restored_from=None):
         """Lays out a stopped gate whose store holds the old data."""

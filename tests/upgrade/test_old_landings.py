@@ -13,7 +13,6 @@ from tests.coordinator.backups import catch_up_from, take_backup
 from tests.coordinator.conftest import eager_snapshots, site  # noqa: F401
 from tests.coordinator.rig import PATIENCE_SECONDS
 from tests.coordinator.test_what_is_approved import push
-from tests.upgrade.old_data import with_kinds
 from tollgate.coordinator.approvals import admission
 from tollgate.coordinator.landing import outbox
 from tollgate.coordinator.restore.recovery import first_id_since_upgrade
@@ -24,8 +23,7 @@ from tollgate.core.model import Approval
 async def as_of_format_3(site, leader):  # noqa: F811
     """There a queued change held all that it covered, landed or not."""
     await leader.kill()
-    jobs = tuple(replace(job, sealed=True) for job in site.config.jobs)
-    site.config = with_kinds(replace(site.config, jobs=jobs))
+    site.config = replace(site.config, jobs=tuple(replace(job, sealed=True) for job in site.config.jobs))
     old = replace(await snapshots.load_state(site.store), format=3, holders={})
     for id in old.queue:
         for commit in old.changes[id].covers:

@@ -1,4 +1,4 @@
-"""What an earlier release led builds and lands nothing until its jobs say how they are to run."""
+"""What an earlier release led builds and lands nothing until its jobs say whether they are sealed."""
 
 import asyncio
 
@@ -9,13 +9,12 @@ from tests.cluster.harness import until
 
 STORED_FORMAT = 5
 ASKS = "`sealed = true`"
-UNSAID = {"sealed": None, "runs_all_tests": False, "sees_every_file": False}
 
 
 @pytest.mark.parametrize(("backup", "choice"), [(None, "true"), ("early.backup", "false")])
 def test_the_pause_outlasts_leaders_and_resumes_and_ends_with_the_choice(old, backup, choice):
     gate = old.gate
-    old.config = replace(old.config, jobs=tuple(replace(job, **UNSAID) for job in old.config.jobs))
+    old.config = replace(old.config, jobs=tuple(replace(job, sealed=None) for job in old.config.jobs))
     old.install(restored_from=backup)
     assert ASKS in gate.cli("up").stderr
     gate.cli("resume", "--all")
@@ -30,8 +29,5 @@ def test_the_pause_outlasts_leaders_and_resumes_and_ends_with_the_choice(old, ba
 
     settings = gate.folder / "tollgate.toml"
     settings.write_text(settings.read_text().replace("[[jobs]]\n", f"[[jobs]]\nsealed = {choice}\n"))
-    assert ASKS not in (told := gate.cli("up").stderr) and "is paused" in told and "sees_every_file" in told
-    assert not gate.runs()
-    settings.write_text(settings.read_text().replace("[[jobs]]\n", "[[jobs]]\nsees_every_file = true\n"))
-    assert "is paused" not in gate.cli("up").stderr
+    assert ASKS not in gate.cli("up").stderr
     assert set(gate.api.endings(*queued)) == {"merged"}

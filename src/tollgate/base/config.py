@@ -140,9 +140,6 @@ class Job(Section, frozen=True, kw_only=True):
     # It runs every test that its diff can affect, so it gets a real base and runs far fewer. It is off since
     # a choice by file names would land a broken change. Turn it on only if it follows dependencies.
     selects_tests: bool = False
-    # It is neither, and its rules about which files changed compare with the true base. This changes no diff.
-    # A gate that an earlier release has led waits until each job sets one of the three.
-    sees_every_file: bool = False
     # A shard whose worker is lost runs again alone, which saves the work of the build's other shards. It is
     # off since a job that splits its tests anew on each run could then skip some, and pass. Turn it on if a
     # shard's tests depend only on its number and the checkout. See journal/lost-shards.md.
@@ -218,7 +215,6 @@ class Ci(Section, frozen=True, kw_only=True):
     # As for a job, and off for the same reasons. Each speaks for all of the checks.
     runs_all_tests: bool = False
     selects_tests: bool = False
-    sees_every_file: bool = False
 
     def __post_init__(self) -> None:
         _check_kind(self)
@@ -238,16 +234,8 @@ def is_undeclared(tester: Job | Ci) -> bool:
 
 
 def _check_kind(tester: Job | Ci) -> None:
-    if len(kinds := _stated_kinds(tester)) > 1:
-        raise ValueError(f"{kinds[0]} and {kinds[1]} can't both be true: keep the one that is")
-
-
-def _stated_kinds(tester: Job | Ci) -> list[str]:
-    return [key for key in ("runs_all_tests", "selects_tests", "sees_every_file") if getattr(tester, key)]
-
-
-def _named(tester: Job | Ci) -> str:
-    return f"job {tester.name}" if isinstance(tester, Job) else "[ci]"
+    if tester.runs_all_tests and tester.selects_tests:
+        raise ValueError("runs_all_tests and selects_tests can't both be true: keep the one that is")
 
 
 class Checkout(Section, frozen=True, kw_only=True):
@@ -640,13 +628,9 @@ class Config(Section, frozen=True, kw_only=True):
 
     @property
     def undeclared(self) -> list[str]:
-        """What is shown every file, as a sentence would name it."""
-        return [*map(_named, filter(is_undeclared, self._testers))]
-
-    @property
-    def silent_on_kind(self) -> list[str]:
-        """Those of `undeclared` that do not ask for it, so that their operator may not know."""
-        return [_named(each) for each in self._testers if not _stated_kinds(each)]
+        """What declares no kind, as a sentence would name it."""
+        found = filter(is_undeclared, self._testers)
+        return [f"job {each.name}" if isinstance(each, Job) else "[ci]" for each in found]
 
     @property
     def _testers(self) -> tuple[Job | Ci, ...]:
@@ -674,19 +658,11 @@ class Config(Section, frozen=True, kw_only=True):
         return [job.name for job in self.jobs if job.sealed is None]
 
     @property
-    def has_upgrade_choices(self) -> bool:
-        """Whether it says all that a gate which an earlier release has led waits for."""
-        return not (self.silent_on_sealing or self.silent_on_kind)
-
-    @property
     def job_digest(self) -> str:
         """Names the job definitions. A build counts only under the digest that it ran with."""
         contents = replace(self.checkout, local_folders=())
-        # To say what is the default changes nothing about a job.
-        jobs = tuple(
-            replace(job, sealed=None if job.sealed else job.sealed, sees_every_file=False)
-            for job in self.jobs
-        )
+        # To say `sealed = true` changes nothing about a job.
+        jobs = tuple(replace(job, sealed=None) if job.sealed else job for job in self.jobs)
         definition: object = jobs if contents == Checkout() else (jobs, contents)
         if self.ci:
             definition = (sorted(self.ci.checks), self.ci.account, self.ci.error_is_failure)

@@ -13,8 +13,6 @@ FAILURES = {
     "refused": "the git host refuses it",
 }
 MOST_LISTED = 5
-# How the pause of a gate that an earlier release has led begins.
-AFTER_UPGRADE = "since the upgrade, the configuration must say more"
 HOW_TO_DECLARE = (
     "set runs_all_tests = true if it runs every test anyway, or selects_tests = true only if its choice"
     " of tests follows dependencies, as Bazel's, Nx's and Pants's can"
@@ -45,11 +43,8 @@ def sees_every_file(undeclared: Sequence[str]) -> str:
 
 
 def every_file_notice(undeclared: Sequence[str]) -> str:
-    """For an operator. It takes `Config.silent_on_kind`."""
-    return (
-        f"{sees_every_file(undeclared)}. {own_changes(undeclared)}. To save that time, {HOW_TO_DECLARE}."
-        " If it is neither, set sees_every_file = true."
-    )
+    """For an operator. It takes `Config.undeclared`."""
+    return f"{sees_every_file(undeclared)}. To save that time, {HOW_TO_DECLARE}. {own_changes(undeclared)}."
 
 
 def own_changes(undeclared: Sequence[str]) -> str:

@@ -122,7 +122,7 @@ def check(config_file: Path, gate_name: str | None, as_json: bool) -> None:
         say("trying the CI with builds of its own, which takes as long as they run", err=True)
     findings = asyncio.run(check_gates(gates))
     findings += [Finding(topic, True, advice) for topic, advice in advice_on_jobs(gates).items()]
-    findings += _missing_choices(gates)
+    findings += _unset_seals(gates)
     if config.oidc:
         findings.append(_check_provider(Provider(config.oidc, config.security)))
     if as_json:
@@ -136,22 +136,16 @@ def check(config_file: Path, gate_name: str | None, as_json: bool) -> None:
 
 def tell_of_undeclared_jobs(gates: Iterable[Config]) -> None:
     for gate in gates:
-        if gate.silent_on_kind:
-            say(f"Gate {gate.gate}: " * bool(gate.gate) + every_file_notice(gate.silent_on_kind), err=True)
+        if gate.undeclared:
+            say(f"Gate {gate.gate}: " * bool(gate.gate) + every_file_notice(gate.undeclared), err=True)
 
 
-def _missing_choices(gates: Sequence[Config]) -> list[Finding]:
+def _unset_seals(gates: Sequence[Config]) -> list[Finding]:
     """A configuration does not show whether its gate is new."""
-    silent = {
-        "jobs say sealed = true or false": {name for gate in gates for name in gate.silent_on_sealing},
-        "state their kind": {name for gate in gates for name in gate.silent_on_kind},
-    }
-    pauses = "A gate that a release before 0.7.0 has led pauses until these"
-    return [
-        Finding("upgrade", True, f"{pauses} {what}: {', '.join(sorted(names))}")
-        for what, names in silent.items()
-        if names
-    ]
+    if names := sorted({name for gate in gates for name in gate.silent_on_sealing}):
+        what = "A gate that a release before 0.7.0 has led pauses until these jobs say sealed = true or false"
+        return [Finding("upgrade", True, f"{what}: {', '.join(names)}")]
+    return []
 
 
 def _check_provider(provider: Provider) -> Finding:

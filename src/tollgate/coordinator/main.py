@@ -53,8 +53,8 @@ async def run_coordinator(
     """One of several gates listens on a `socket_file`, behind `installation/front.py`."""
     # The policy's arrays are small, so more threads would only spin.
     threadpool_limits(1)
-    if config.silent_on_kind:
-        log.warning(every_file_notice(config.silent_on_kind))
+    if config.undeclared:
+        log.warning(every_file_notice(config.undeclared))
     tokens = Tokens(config.security.tokens_dir)
     tokens.own("cluster")
     if config.webhooks:

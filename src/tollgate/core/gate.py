@@ -107,7 +107,7 @@ class Gate:
         self._outside_losses = OutsideLosses(self._ledger, self.planner.controls, self.pauses)
         self._outage_watch = OutageWatch(self._ledger, self.planner)
         self._right_of_way = giving_way.RightOfWay(state, self.planner)
-        say_sealed = config.has_upgrade_choices
+        say_sealed = not config.silent_on_sealing
         self._at(now).write(r.Elected(now, epoch, leader, thresholds=THRESHOLDS, jobs_say_sealed=say_sealed))
         finish_records(self._ledger)
         self._adopt_builds()

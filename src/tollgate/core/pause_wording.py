@@ -3,28 +3,22 @@
 from collections.abc import Sequence
 
 from tollgate.base.config import Config
-from tollgate.base.wording import (
-    AFTER_UPGRADE,
-    HOW_TO_DECLARE,
-    every_file_notice,
-    naming,
-    own_changes,
-    sees_every_file,
-)
+from tollgate.base.wording import HOW_TO_DECLARE, naming, own_changes, sees_every_file
 from tollgate.core.id_lists import listed
 from tollgate.core.model import Pause, PauseKind
 
-SEALING_CHOICE = (
-    "A job has its own /tmp and home, where a lock keeps no other job out. Under [[jobs]], give these"
-    " `sealed = true` and list any shared lock's folder in show_to_jobs, or `sealed = false` to run alone on"
-    " a host: {jobs}."
-)
 SENTENCES: dict[PauseKind, str] = {
     "backup": (
         "this is a backup in a dry run: it can be read, and takes no requests."
         " Without dry_run, it catches up from the origin and replaces the live gate"
     ),
-    "sealing_choice": f"{AFTER_UPGRADE}. {{detail}} Then restart the coordinators, or run `up`",
+    "sealing_choice": (
+        "since the upgrade, a job has its own /tmp and home, where a lock keeps no other job out. Under"
+        " [[jobs]], give these `sealed = true` and list any shared lock's folder in show_to_jobs, or"
+        " `sealed = false` to run alone on a host: {detail}. Then restart the coordinators, or run `up`."
+        " Also, a job that declares neither runs_all_tests nor selects_tests now sees every file in its diff."
+        f" {own_changes(())}"
+    ),
     "restored": "{detail}",
     "lost_merges": "{detail}",
     "deadly_builds": "{detail}",
@@ -60,13 +54,6 @@ RED_FOR_A_CHANGE = (
     "They are the tests that change {change} selects, or all of them if it adds or deletes a file."
     " Withdrawing it also ends the pause, unless others need those tests"
 )
-
-
-def missing_choices_in_words(config: Config) -> str:
-    """What a gate that an earlier release has led still waits for."""
-    parts = [SEALING_CHOICE.format(jobs=", ".join(jobs))] if (jobs := config.silent_on_sealing) else []
-    parts += [every_file_notice(silent)] if (silent := config.silent_on_kind) else []
-    return " ".join(parts)
 
 
 def red_main_in_words(config: Config, change: int | None) -> str:

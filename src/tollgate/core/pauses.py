@@ -15,7 +15,6 @@ from tollgate.core.model import Candidate, LabelLimit, Landing, Pause, PauseKind
 from tollgate.core.pause_wording import (
     SET_ASIDE,
     UNTRACED,
-    missing_choices_in_words,
     pause_in_words,
     red_main_in_words,
     refusal_in_words,
@@ -72,7 +71,7 @@ class Pauses:
         self._state, self._gate_flag = state, gate_flag(config.name_among_several)
         self.min_workers = max(config.queue.min_workers or 0, config.shards)
         self._shards, self.branch = config.shards, config.repo.branch
-        self._missing_choices = missing_choices_in_words(config)
+        self._silent_jobs = config.silent_on_sealing
         # Those that whole builds can use at once.
         self._config = config
         self.workers = 0
@@ -197,8 +196,8 @@ class Pauses:
         if "push_refused" not in holding and (front := self._state.refused_front):
             words = refusal_in_words([front.change or 0], front.note)
             holding["push_refused"] = Pause("push_refused", f"{words}. {SET_ASIDE}", change=front.change)
-        if self._state.awaits_sealing_choice and self._missing_choices:
-            holding["sealing_choice"] = Pause("sealing_choice", self._missing_choices)
+        if self._state.awaits_sealing_choice and self._silent_jobs:
+            holding["sealing_choice"] = Pause("sealing_choice", ", ".join(self._silent_jobs))
         if self._state.health == "red":
             # Unless a job selects them, the tests that failed are no more one change's than another's.
             change = first_failing(self._state) if self._config.selects_tests else None

@@ -46,7 +46,7 @@ class Elected(Fact, frozen=True):
     leader: str
     format: int = FORMAT
     thresholds: Thresholds = Thresholds()
-    # Each job in its configuration says whether it is sealed, and what kind it is.
+    # No job in its configuration leaves `sealed` unset.
     jobs_say_sealed: bool = False
 
 

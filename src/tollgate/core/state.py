@@ -40,7 +40,7 @@ class State(Struct, kw_only=True, dict=True):
     index: int = 0
     epoch: int = 0
     thresholds: Thresholds = Thresholds()
-    # A release before 0.7.0 has led it, and no leader's configuration since `has_upgrade_choices`.
+    # Its jobs once shared /tmp and the home, and no leader's jobs have since said whether they still must.
     awaits_sealing_choice: bool = False
     next_change: int = 1
     next_candidate: int = 1

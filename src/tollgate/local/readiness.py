@@ -7,7 +7,6 @@ from tollgate.api.client import Client, NoAnswer
 from tollgate.api.schemas import READING_FORGE
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE, gate_path
-from tollgate.base.wording import AFTER_UPGRADE
 from tollgate.local import processes
 from tollgate.local.manifest import Manifest, Node
 
@@ -77,7 +76,7 @@ async def awaited_choices(manifest: Manifest) -> list[str]:
     for gate in manifest.running_gates:
         async with client_of(manifest, manifest.api, gate) as client:
             with contextlib.suppress(TollgateError):
-                if AFTER_UPGRADE in (paused := (await client.get("/v1/status"))["paused"] or ""):
+                if "`sealed = true`" in (paused := (await client.get("/v1/status"))["paused"] or ""):
                     name = "The gate" if gate == DEFAULT_GATE else f"Gate {gate}"
                     found.append(f"{name} is paused: {paused}")
     return found
