@@ -19,7 +19,8 @@ from tollgate.core.state_view import StateView
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.control_planner import ControlPlanner
 from tollgate.core.verdicts.order import Order
-from tollgate.core.verdicts.short import ShortRule, Starts
+from tollgate.core.verdicts.short import ShortRule
+from tollgate.core.verdicts.short_starts import ShortStarts, Starts
 from tollgate.core.verdicts.trial import PROMPT_TRIES, Needs, Trial
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
@@ -200,9 +201,10 @@ class Planner:
         for build in (*controls.of(state, candidate), *state.chain_builds(candidate)):
             if build.priority > priority:
                 self.prioritize(build, priority)
-        starts = self._start_for_short_rule(candidate, priority, is_likely=is_likely)
+        starts = self._start_for_short_rule(candidate, priority, copies or 1, is_likely=is_likely)
         is_early = bool(starts) and self._may_fail_early(candidate)
         needs = self._needs(candidate, failed, is_early=is_early)
+        asked = copies
         if needs.next_round_at or is_early:
             # The copies of one round would count once.
             copies = 1
@@ -212,17 +214,19 @@ class Planner:
         if not needs.controls_first:
             due = self._start_controls(candidate, needs, priority, copies)
         if due := min(filter(None, [due, needs.next_round_at, starts and starts.wake_at]), default=None):
-            self._put_off[candidate.id] = (due, priority, copies, is_likely)
+            self._put_off[candidate.id] = (due, priority, asked, is_likely)
         return due
 
     def _may_fail_early(self, suspect: Candidate) -> bool:
         state = self._state
         return suspect.change != state.queue[-1] and rules.may_use_short_rule(state, suspect, self.bar)
 
-    def _start_for_short_rule(self, suspect: Candidate, priority: int, *, is_likely: bool) -> Starts | None:
+    def _start_for_short_rule(
+        self, suspect: Candidate, priority: int, copies: int, *, is_likely: bool
+    ) -> Starts | None:
         """Its builds count towards the full proof too, so they also start if that must come first."""
         state = self._state
-        if not (self.is_large and state.trend.median_run_seconds):
+        if not self.is_large:
             return None
         order = Order.of(state, suspect)
         rule = ShortRule(order, self.now)
@@ -230,7 +234,7 @@ class Planner:
         is_likely = is_likely or any(each.reason == "timeout" for each in order.failures)
         if not (is_likely or len(order.failures) >= PROMPT_TRIES) or rule.is_vetoed:
             return None
-        starts = rule.starts()
+        starts = ShortStarts(order, self.now, copies - 1).starts()
         for _ in range(starts.builds):
             self.start(suspect, "chain", priority, DECIDES)
         if starts.controls:

@@ -82,7 +82,9 @@ class Rebuilds:
         while self._rounds and self._rounds[0][0] <= now:
             self._opening[heapq.heappop(self._rounds)[1]] = None
         crowded_at = next(iter(self._ledger.unplaced.values()), math.inf) + UNPLACED_SECONDS
-        self._give_way(free_workers if now < crowded_at else 0)
+        # A new leader has yet to count its workers, and no other build could use these.
+        if workers:
+            self._give_way(free_workers if now < crowded_at else 0)
         is_cramped = workers // self._shards < SIDE_BY_SIDE_FROM
         if may_start and (id := self._overdue) and id not in self._live:
             self._start_for_verdict(id, 1, is_cramped=is_cramped)

@@ -11,9 +11,7 @@ One well-aimed outage can meet this rule, so its verdict is pending until `appea
 full proof. See journal/verdict-first.md.
 """
 
-import math
 from collections import Counter
-from itertools import islice
 from typing import NamedTuple
 
 from tollgate.core.appeals.model import has_used_its_return
@@ -21,7 +19,6 @@ from tollgate.core.model import Build, Candidate
 from tollgate.core.state import State
 from tollgate.core.verdicts.order import Order
 from tollgate.core.verdicts.tally import alike, shows_alike
-from tollgate.core.verdicts.trial import uneven
 
 FAILURES, CONTROLS, MACHINES = 8, 2, 2
 # All times are in runs. The failures must have begun over at least so long, since an outage may be short.
@@ -30,16 +27,6 @@ SPREAD = 0.08
 OVERDUE = 1.1
 # It is a veto if so many controls of other suspects, and over this share of them, have failed alike.
 OTHERS, SHARE_OF_OTHERS = 2, 0.1
-# So many trees behind a suspect are searched for a pass that waits.
-MOST_SEARCHED = 200
-
-# No promise rests on the numbers below. The first builds start in pairs, with a spare control among them.
-PAIR, FIRST_CONTROLS, GAP = 2, 3, 0.03
-# Later controls start this far apart, until the rule has had its time.
-CONTROL_GAP, LONGEST = 0.2, 1.6
-# Late builds are timed to fail within this span after the first control's pass. They start so far apart
-# until one build has failed, and then closer.
-LATE_SPAN, LATE_GAP, LAST_GAP = 0.1, 0.1, 0.05
 # A prefix that fails so often in one other way is hardly sound.
 MOST_FAILED_CONTROLS = 3
 
@@ -47,13 +34,6 @@ MOST_FAILED_CONTROLS = 3
 class Grounds(NamedTuple):
     failures: list[Build]
     controls: list[Build]
-
-
-class Starts(NamedTuple):
-    builds: int = 0
-    controls: int = 0
-    # When to ask again, even if no build has news.
-    wake_at: float | None = None
 
 
 def may_fail_early(state: State, suspect: Candidate) -> bool:
@@ -67,8 +47,10 @@ def holds_up_a_pass(state: State, suspect: Candidate) -> bool:
     ahead, place = state.candidates[suspect.parent or 0], state.changes[suspect.change or 0].place
     siblings = filter(None, (state.child(ahead, id) for id in ahead.children))
     behind = (each for each in siblings if state.changes[each.change or 0].place > place)
-    trees = (tree for each in behind for tree in islice(state.subtree(each), MOST_SEARCHED))
-    return any(build.state == "passed" for tree in trees for build in state.chain_builds(tree))
+    return any(
+        any(build.state == "passed" for build in state.chain_builds(each)) or state.passes_on_top(each, 1)
+        for each in behind
+    )
 
 
 class ShortRule:
@@ -136,50 +118,3 @@ class ShortRule:
         ]
         failed = len(alike(ended, self._failures, state.flaky_tests))
         return failed >= OTHERS and failed > SHARE_OF_OTHERS * len(ended)
-
-    def starts(self) -> Starts:
-        """What to start now, of a suspect with no veto."""
-        hopeful = [each for each in self._order.controls if each.state == "passed" or each.may_pass]
-        if not hopeful:
-            return Starts(max(0, PAIR - len(self._tries)), 1, self._now + GAP * self._run)
-        build_at, control_at = self._next_build_at(hopeful), self._next_control_at(hopeful)
-        builds = min(PAIR, FAILURES - len(self._tries)) if len(self._tries) < FAILURES else 1
-        wakes = [at if at > self._now else self._now + GAP * self._run for at in (build_at, control_at)]
-        if len(self._failures) >= FAILURES:
-            wakes += map(self._overdue_at, self._awaited())
-        wake_at = min(wakes) if min(wakes) < math.inf else None
-        return Starts(builds * (build_at <= self._now), int(control_at <= self._now), wake_at)
-
-    def _after(self, builds: list[Build], gap: float) -> float:
-        """Builds that wait for workers would all begin together, and a clock may have gone back."""
-        if not builds or builds[-1].planned_at > self._now:
-            return self._now
-        due = builds[-1].planned_at + gap * self._run
-        return max(due, self._now + GAP * self._run) if builds[-1].state == "waiting" else due
-
-    def _next_control_at(self, hopeful: list[Build]) -> float:
-        if len(hopeful) < FIRST_CONTROLS:
-            return self._after(hopeful, GAP)
-        if len(self._passed) >= CONTROLS or self._has_had_its_time(hopeful):
-            return math.inf
-        return self._after(hopeful, uneven(CONTROL_GAP, len(hopeful)))
-
-    def _next_build_at(self, hopeful: list[Build]) -> float:
-        if len(self._tries) < FAILURES:
-            return self._after(self._tries, GAP)
-        if self._has_late_failure or self._has_had_its_time(hopeful):
-            return math.inf
-        passes_at = max((hopeful[0].began_at or self._now) + self._run, self._now)
-        due = self._after(self._tries, LATE_GAP)
-        if self._failures:
-            just_in_time = passes_at - min(each.seconds for each in self._failures)
-            due = max(due - (LATE_GAP - LAST_GAP) * self._run, just_in_time)
-        else:
-            # All that is known is that it takes longer than this to fail.
-            just_in_time = passes_at - (self._now - (self._tries[0].began_at or self._now))
-        if max(due, self._now) <= just_in_time + LATE_SPAN * self._run:
-            return due
-        return math.inf if any(each.live for each in self._tries) else self._now
-
-    def _has_had_its_time(self, hopeful: list[Build]) -> bool:
-        return self._now - hopeful[0].planned_at > LONGEST * self._run

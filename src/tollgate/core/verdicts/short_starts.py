@@ -1,0 +1,163 @@
+"""Says when to start the builds that the `short` rule needs. No promise rests on this.
+
+A long queue waits for the slowest of its suspects, so each gets spares for builds that are lost or straggle.
+All times are in runs. See journal/large-days.md.
+"""
+
+import math
+from itertools import islice
+from typing import NamedTuple
+
+from tollgate.core.model import Build
+from tollgate.core.state import State
+from tollgate.core.verdicts.order import Order
+from tollgate.core.verdicts.short import CONTROLS, FAILURES, OVERDUE, SPREAD
+from tollgate.core.verdicts.trial import uneven
+
+# The first builds start in pairs, this far apart.
+PAIR, GAP = 2, 0.03
+# After so long, a lost spare is seldom replaced in time to help, so only one is kept.
+SPARES_WITHIN = 0.3
+# Of the live builds, and of the live controls.
+MOST_REPLACED = 3
+# Later controls start this far apart, until the rule has had its time.
+CONTROL_GAP, LONGEST = 0.2, 1.6
+# More builds start, so far apart, while it is this likely that none will fail after a control's pass.
+LATE_GAP, MOST_RISK = 0.05, 0.02
+# Each must have this chance of failing late enough. Any build is lost or straggles with the other.
+LEAST_CHANCE, SPOILT = 0.4, 0.1
+# Until a build has failed: when one may, as shares of the time that is left, and if its job goes on.
+UNKNOWN_ENDS, LATE_ENDS = (0.1, 0.3, 0.5, 0.7, 0.9), (0.8, 0.87, 0.93, 0.97, 1.02)
+# Failures that have come at much the same time may still vary by these factors.
+BLUR = (0.93, 1.0, 1.07)
+LEAST_RUN_SECONDS = 1.0
+
+
+class Starts(NamedTuple):
+    builds: int = 0
+    controls: int = 0
+    # When to ask again, even if no build has news.
+    wake_at: float | None = None
+
+
+class ShortStarts:
+    """For a suspect with no veto."""
+
+    def __init__(self, order: Order, now: float, spares: int) -> None:
+        self._order, self._now, self._spares = order, now, spares
+        self._failures, self._passed = order.failures, order.passed_controls
+        lengths = [order.state.trend.median_run_seconds, *(each.seconds for each in self._passed[:1])]
+        self._run = max(lengths) or _first_guess(order.state, now)
+        self._live = self._counted([each for each in order.tries if each.live])
+        self._tries = sorted((*self._failures, *self._live), key=lambda each: each.id)
+        may_pass = self._counted([each for each in order.controls if each.may_pass], are_controls=True)
+        self._hopeful = sorted((*self._passed, *may_pass), key=lambda each: each.id)
+
+    def _counted(self, live: list[Build], *, are_controls: bool = False) -> list[Build]:
+        """All but the first few that will hardly serve. If there are more, so might their replacements."""
+
+        def is_doubtful(build: Build) -> bool:
+            if are_controls:
+                return bool(build.symptoms) or not self._is_on_time(build)
+            # A hang takes longer than any run.
+            return not (build.silent_index or self._is_on_time(build))
+
+        replaced = {each.id for each in islice(filter(is_doubtful, live), MOST_REPLACED)}
+        return [each for each in live if each.id not in replaced]
+
+    def starts(self) -> Starts:
+        now = self._now
+        if not self._hopeful:
+            return Starts(max(0, PAIR - len(self._tries)), 1, now + GAP * self._run)
+        lacking = self._lacking()
+        build_at = self._after(self._tries, GAP) if lacking else self._late_build_at()
+        control_at = self._next_control_at()
+        wakes = [at if at > now else now + GAP * self._run for at in (build_at, control_at)]
+        running = (each for each in (*self._live, *self._hopeful) if each.live and self._is_on_time(each))
+        wake_at = min([*wakes, *map(self._overdue_at, running)])
+        builds = min(PAIR, lacking or 1) if build_at <= now else 0
+        return Starts(builds, int(control_at <= now), wake_at if wake_at < math.inf else None)
+
+    def _began_at(self, build: Build) -> float:
+        return min(self._now if build.began_at is None else build.began_at, self._now)
+
+    def _overdue_at(self, build: Build) -> float:
+        return self._began_at(build) + OVERDUE * self._run
+
+    def _is_on_time(self, build: Build) -> bool:
+        return self._now < self._overdue_at(build)
+
+    def _age(self, build: Build) -> float:
+        return (self._now - self._began_at(build)) / self._run
+
+    def _after(self, builds: list[Build], gap: float) -> float:
+        """Builds that wait for workers would all begin together, and a clock may have gone back."""
+        if not builds or builds[-1].planned_at > self._now:
+            return self._now
+        due = builds[-1].planned_at + gap * self._run
+        return max(due, self._now + GAP * self._run) if builds[-1].state == "waiting" else due
+
+    def _lacking(self) -> int:
+        """How many more builds it takes for the count of failures."""
+        spares = min(self._spares, FAILURES - len(self._failures))
+        if len(self._tries) >= FAILURES and self._age(self._tries[0]) > SPARES_WITHIN:
+            spares = min(spares, 1)
+        return max(0, FAILURES + spares - len(self._tries))
+
+    def _next_control_at(self) -> float:
+        if len(self._passed) >= CONTROLS:
+            return math.inf
+        if len(self._hopeful) < CONTROLS + max(1, self._spares - 1):
+            return self._after(self._hopeful, GAP)
+        if self._age(self._hopeful[0]) > LONGEST:
+            return math.inf
+        return self._after(self._hopeful, uneven(CONTROL_GAP, len(self._hopeful)))
+
+    def _late_build_at(self) -> float:
+        """The failures must have begun over some time, and one must end after a control's pass."""
+        starts = [self._now if each.started_at is None else each.started_at for each in self._tries]
+        if max(starts) - min(starts) < SPREAD * self._run:
+            return max(
+                self._after(self._tries, GAP), min(min(starts), self._now) + (SPREAD + GAP) * self._run
+            )
+        first_pass = min((each.ended_index for each in self._passed), default=math.inf)
+        if any(each.ended_index > first_pass for each in self._failures):
+            return math.inf
+        # The first control may be spoilt, so this goes by the second.
+        left = 0.0 if self._passed else 1 - self._age(self._hopeful[:CONTROLS][-1])
+        lengths = self._lengths()
+        risk = math.prod(1 - (1 - SPOILT) * _outlasts(lengths, self._age(each), left) for each in self._live)
+        if risk <= MOST_RISK:
+            return math.inf
+        useful_in = left - lengths[int((1 - LEAST_CHANCE) * len(lengths))]
+        return max(self._after(self._tries, LATE_GAP), self._now + useful_in * self._run)
+
+    def _lengths(self) -> list[float]:
+        """How long a build of the suspect may take to fail, shortest first. All are as likely."""
+        oldest = max(map(self._age, self._live), default=0.0)
+        if self._failures:
+            ended = [each.seconds / self._run * blur for each in self._failures for blur in BLUR]
+        else:
+            ended = []
+        # The quickest failures come first, so each build that has outlasted them has its say too.
+        longest = max(ended, default=0.0)
+        outlasting = [each for each in self._live if self._age(each) >= longest]
+        if any(each.silent_index for each in outlasting):
+            later = [math.inf]
+        elif any(each.named_at for each in outlasting):
+            later = [max(oldest, each) for each in LATE_ENDS]
+        else:
+            later = [oldest + each * max(1 - oldest, GAP) for each in UNKNOWN_ENDS]
+        return sorted(ended * len(later) + later * len(BLUR) * len(outlasting))
+
+
+def _outlasts(lengths: list[float], age: float, left: float) -> float:
+    """The chance that a build of this age goes on for the time that is `left`."""
+    possible = sum(each >= age for each in lengths)
+    return sum(each >= age + left for each in lengths) / possible if possible and left > 0 else left <= 0
+
+
+def _first_guess(state: State, now: float) -> float:
+    """Until a build has passed, the oldest running one is taken to be half done."""
+    oldest = state.builds[min(state.live_builds)].started_at if state.live_builds else None
+    return max(2 * (now - (now if oldest is None else oldest)), LEAST_RUN_SECONDS)
