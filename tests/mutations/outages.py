@@ -13,6 +13,13 @@ LISTED = {
         ),
         ("a struck control speaks for a like suspect", "(each.in_outage and any(", "(False and any("),
     ],
+    "core/verdicts/short.py": [
+        (
+            "failures that showed in an outage wait",
+            "if outages.may_explain(self._state, failures):",
+            "if False:",
+        ),
+    ],
     "core/verdicts/outages.py": [
         ("only a main that has passed shows an outage", '"main" and has_passed', '"main"'),
         ("only main shows an outage", 'build.kind == "main" and has_passed', "True"),

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.policy.traffic import RUN, Play, changes
+from tests.policy.traffic import RUN, Play, changes, defect
 from tests.stories.timed import SMALL, TimedStory
 from tollgate.base.config import Queue
 from tollgate.core import records as r
@@ -68,6 +68,23 @@ def test_a_new_leader_goes_on_holding():
     play = Play([*changes(48, 16), outage(2, 0.45), kill])
     assert play.to_the_end().failed == 0 and play.sim.failovers == 1
     assert {each.purpose for each in begun(play, 2.25, 2.45)} == {"canary"}
+
+
+def verdict_beside(*outages: Fault) -> r.Rejected:
+    """The suspect's eight builds begin at about 2.5 runs, name its test at 3, and go on until 3.5."""
+    play = Play([*changes(64, 16, {32: defect(0.5)}), *outages], keep_going=True)
+    play.to_the_end()
+    (verdict,) = (each for each in play.records if isinstance(each, r.Rejected))
+    return verdict
+
+
+def test_an_outage_that_strikes_only_later_controls_does_not_put_a_verdict_off():
+    verdict = verdict_beside(outage(3.2, 0.25))
+    assert verdict.is_pending and verdict.at == verdict_beside().at
+
+
+def test_failures_that_nearly_all_showed_during_an_outage_fail_nobody_early():
+    assert verdict_beside(outage(2.85, 0.4)).at > verdict_beside().at + 0.5 * RUN
 
 
 class EarlyTrouble(TimedStory):

@@ -111,6 +111,8 @@ class State(Struct, kw_only=True, dict=True):
     doubt: Doubt = field(default_factory=Doubt)
     # The last early failure of a main that had passed.
     outage: Outage | None = None
+    # For the last few that were certain: the records at which their first build began and their last ended.
+    outage_spans: list[tuple[int, int]] = field(default_factory=list)
     # The start of the pass that last ended a red spell. Controls that started earlier show nothing.
     blame_from: int = 0
     # How many builds have ever been excused.

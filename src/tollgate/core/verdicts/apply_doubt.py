@@ -9,7 +9,12 @@ from tollgate.core.verdicts.doubt import Doubt
 
 def build_failed(state: State, build: Build) -> None:
     """Excuses it, and the builds that failed before it, if main shows that an outage has struck them."""
-    state.outage, struck = outages.after_failure(state, build)
+    before, (state.outage, struck) = state.outage, outages.after_failure(state, build)
+    if struck and state.outage:
+        first = min(each.started_index for each in struck)
+        if before and before.is_certain and before.since == state.outage.since:
+            first = min(first, state.outage_spans.pop()[0])
+        state.outage_spans = [*state.outage_spans[-state.thresholds.most_outages :], (first, state.index)]
     for each in struck:
         each.in_outage = True
         _mark(state, each)

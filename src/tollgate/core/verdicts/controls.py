@@ -10,6 +10,7 @@ from itertools import islice
 
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.state import State
+from tollgate.core.verdicts import outages
 
 # A build with the next longer limit runs at least so many times as long.
 LONGER_LIMIT_FROM = 1.5
@@ -22,6 +23,7 @@ def of(state: State, suspect: Candidate) -> list[Build]:
         for build in state.builds_of(state.candidates[suspect.parent or 0])
         if build.subject == suspect.change
         and build.purpose == "control"
+        and not (build.in_outage and outages.is_unrelated(build, state.chain_builds(suspect)))
         and (build.state == "waiting" or build.started_index > state.blame_from)
     ]
 

@@ -8,13 +8,16 @@ all that start after it. But then one of those trees passes. Left standing, each
 make a suspect, and then be learnt as a flake.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from tollgate.core.model import Build
 from tollgate.core.state import State
 from tollgate.core.verdicts.doubt import Outage
+
+# Of a suspect's failures, beside those that showed during an outage. A flake may be what made it a suspect.
+FEWEST_OUTSIDE = 3
 
 
 def fails_early(state: State, build: Build) -> bool:
@@ -44,6 +47,19 @@ def lasts_until(state: State, outage: Outage) -> float:
     """From then on it is treated like a broken main, so that a pause tells people about it."""
     runs = state.thresholds.longest_outage if outage.earlier < state.thresholds.most_outages else 0
     return outage.since + runs * state.trend.median_run_seconds
+
+
+def is_unrelated(struck: Build, tries: Iterable[Build]) -> bool:
+    """Whether no failure that counts against a suspect looks like this one of an outage."""
+    counted = (each for each in tries if not each.excused)
+    return not any(each.failed_like(struck) or each.named_at.keys() & struck.named_at for each in counted)
+
+
+def may_explain(state: State, failures: Sequence[Build]) -> bool:
+    """Whether nearly all first showed during one outage. It may strike running jobs in another way."""
+    signs = [min(filter(None, (each.failed_index, each.silent_index))) for each in failures]
+    outside = (sum(not first <= each <= last for each in signs) for first, last in state.outage_spans)
+    return any(count < FEWEST_OUTSIDE for count in outside)
 
 
 def after_failure(state: State, failed: Build) -> tuple[Outage | None, list[Build]]:

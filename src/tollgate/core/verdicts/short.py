@@ -17,6 +17,7 @@ from typing import NamedTuple
 from tollgate.core.appeals.model import has_used_its_return
 from tollgate.core.model import Build, Candidate
 from tollgate.core.state import State
+from tollgate.core.verdicts import outages
 from tollgate.core.verdicts.order import Order
 from tollgate.core.verdicts.tally import alike, shows_alike
 
@@ -90,6 +91,8 @@ class ShortRule:
             return None
         if self._awaited() or self.is_vetoed or self._others_fail():
             return None
+        if outages.may_explain(self._state, failures):
+            return None
         return Grounds(failures, self._passed)
 
     def _awaited(self) -> list[Build]:
@@ -115,6 +118,7 @@ class ShortRule:
             for each in state.indexes.main_builds.values()
             if each.state in ("passed", "failed") and each.ended_index > since
             if each.candidate == state.root_id or state.candidates[each.candidate].landed
+            if not (each.in_outage and outages.is_unrelated(each, self._failures))
         ]
         failed = len(alike(ended, self._failures, state.flaky_tests))
         return failed >= OTHERS and failed > SHARE_OF_OTHERS * len(ended)
