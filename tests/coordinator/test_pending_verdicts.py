@@ -98,7 +98,6 @@ async def test_a_withdrawal_is_refused_as_needless_only_once_the_origin_has_the_
     failed = await fails_early(site)
     site.host.hook("pre-receive", REFUSE_FENCE)
     await confirmed(site, failed)
-    await leader.leader.engine.stored()
     with pytest.raises(Unavailable, match="has yet to take the confirmation"):
         await leader.service.withdraw(failed.id)
 

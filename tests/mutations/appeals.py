@@ -76,7 +76,7 @@ LISTED = {
         ("a new leader saves a confirmation", "in lately_upheld(self._state))", "in ())"),
     ],
     ("coordinator/service/commands.py", PENDING): [
-        ("only a saved confirmation refuses a withdrawal", "meant.upheld_by\n", "False\n"),
+        ("only a saved confirmation refuses a withdrawal", "meant.upheld_by or ", ""),
     ],
     ("ci/preparer.py", CI): [("a purged commit is not pushed", "if build.is_spare:", "if False:")],
     ("coordinator/service/commands.py", FORGES): [

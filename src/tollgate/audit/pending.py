@@ -15,6 +15,7 @@ from tollgate.audit.proofs import (
     is_beyond_chance,
     is_passed_control,
     is_whole_pass,
+    started,
 )
 
 FAILURES, CONTROLS, MACHINES = 8, 2, 2
@@ -44,9 +45,9 @@ def check_short_rule(history: History, findings: Findings, verdict: Event, decid
     require(not suspect.passes, "its tree had passed")
     common = {test for test in deciding.told if all(test in each.told for each in failures)} - {"", HUNG}
     # An outage that ended before these failures began is no sign of trouble.
-    since = min((each.planned["index"] for each in failures), default=0)
+    since = min(map(started, failures), default=0)
     without = history.controls.get((suspect.parent, suspect.change), ())
-    struck = [c for c in without if has_failed(c) and c.planned["index"] > since and common <= c.told.keys()]
+    struck = [c for c in without if has_failed(c) and started(c) > since and common <= c.told.keys()]
     require(not (common and struck), "a control had failed the same test without it")
     change = history.changes[verdict["change"]]
     has_returned = change.approval and change.approval.get("retry_of")

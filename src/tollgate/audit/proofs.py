@@ -41,7 +41,7 @@ def check_proof(history: History, findings: Findings, verdict: Event, deciding: 
     check_steps(history, findings, Steps(first, control, deciding, last), what)
     if verdict["second_failure"]:
         ladder = suspect.ladder
-        stands = ladder and ladder.proved_index and ladder.opened["index"] < _started(control)
+        stands = ladder and ladder.proved_index and ladder.opened["index"] < started(control)
         if findings.require("ladder", stands, f"{what}, but its tree had no complete ladder") and ladder:
             _check_ladder(findings, ladder, what)
     # A pending verdict makes up its counts afterwards.
@@ -54,14 +54,14 @@ def check_proof(history: History, findings: Findings, verdict: Event, deciding: 
 
 def check_steps(history: History, findings: Findings, steps: Steps, what: str) -> None:
     first, control, deciding, last = steps
-    in_turn = 0 < ended(first) < _started(control) < ended(control) < _started(deciding)
+    in_turn = 0 < ended(first) < started(control) < ended(control) < started(deciding)
     out_of_turn = f"{what}, but not after a failure and a pass, and before another pass"
     findings.require("control", in_turn and ended(deciding) < ended(last), out_of_turn)
     too_soon = f"{what}, but its last control's job may have ended before that failure"
     findings.require("control", _has_outlasted(history, last, deciding), too_soon)
 
 
-def _started(build: Build) -> int:
+def started(build: Build) -> int:
     return int(build.started["index"]) if build.started else 0
 
 
@@ -88,7 +88,7 @@ def _has_outlasted(history: History, control: Build, failed: Build) -> bool:
     ran_past = all(control.planned["at"] + seconds >= each["at"] for each in failed.endings[:1])
     has_two_clocks = any(control.planned["index"] < index < ended(failed) for index, _ in history.elections)
     later_epochs = {epoch for index, epoch in history.elections if index > ended(failed)}
-    if _started(control) > ended(failed) or any(each.get("greeted_by") in later_epochs for each in results):
+    if started(control) > ended(failed) or any(each.get("greeted_by") in later_epochs for each in results):
         return True
     return ran_past and not (has_two_clocks and history.knows_terms)
 
@@ -102,7 +102,7 @@ def is_beyond_chance(failures: set[Build], passes: list[Build]) -> bool:
 def _has_hung_in_turn(failures: set[Build], passes: list[Build]) -> bool:
     timeouts, after = [each for each in failures if each.endings[0]["reason"] == "timeout"], 0
     for builds in ([timeouts, passes] * TIMEOUTS_IN_TURN)[:-1]:
-        if not (ends := [ended(each) for each in builds if _started(each) > after]):
+        if not (ends := [ended(each) for each in builds if started(each) > after]):
             return False
         after = min(ends)
     return True

@@ -72,13 +72,8 @@ class Commands:
             # If it has not returned by now, nothing is awaited before it is called off.
             meant = await self._guard.settled_change(change.retried_as) if change.retried_as else change
             may_return = self._engine.state.may_return(meant)
-            if (
-                meant.upheld_by
-                and not (may_return or meant.is_taken_back)
-                and meant.id in self._pins.outbox.due
-            ):
-                # A restore would find it pending, and it could return after its author was told otherwise.
-                raise Unavailable(f"the origin has yet to take the confirmation of change {id}: try again")
+            if (meant.upheld_by or meant.reason == "parent") and not (may_return or meant.is_taken_back):
+                await self._require_saved_as_final(meant.id)
             if meant.reason == "parent" and not may_return and await self._stop_return(meant, note, by):
                 return self._called_off(change)
             await self._between_landings(
@@ -87,6 +82,14 @@ class Commands:
             might_have_returned = await self._stop_return(meant, note, by)
             await self._telling_of_a_push(self._pins.outbox.require_withdrawal(meant.id))
             return self._called_off(change) if might_have_returned else self._views.change(change)
+
+    async def _require_saved_as_final(self, id: int) -> None:
+        """A restore would find it pending, and it could return after its author was told otherwise."""
+        # The outbox hears of a confirmation only once that is stored.
+        await self._guard.confirm()
+        await self._pins.outbox.until_saved([id])
+        if id in self._pins.outbox.due:
+            raise Unavailable(f"the origin has yet to take the confirmation of change {id}: try again")
 
     def _called_off(self, change: Change) -> ChangeView:
         """Its stored ending still says that it may return."""
