@@ -37,6 +37,9 @@ def _failed_anywhere(builds: Iterable[Build]) -> set[str]:
     return {test for test, count in machines.items() if count > AVOIDED_MACHINES}
 
 
+_OF_A_BUILD = (r.Planned, r.Started, r.SymptomSeen, r.ShardEnded, r.BuildEnded)
+
+
 class Ledger:
     def __init__(self, state: State) -> None:
         self.state = state
@@ -45,6 +48,8 @@ class Ledger:
         self.effects: list[Effect] = []
         # How many workers the live builds hold or wait for.
         self.workers_wanted = sum(map(_workers_wanted, state.live()))
+        # The planner names a change here, and any news of that one's builds or controls clears it.
+        self.quiet_change: int | None = None
         # How many records have told of the end of a probe for a partner, or of one of its shards.
         self.probe_news = 0
         # By build, oldest first: since when it has waited for workers. Spare builds are left out.
@@ -77,6 +82,10 @@ class Ledger:
         self.records.append(record)
         if type(record) in r.OF_MERGES:
             return
+        if self.quiet_change and isinstance(record, _OF_A_BUILD):
+            build = self.state.builds[record.build]
+            if (build.subject or build.change) == self.quiet_change:
+                self.quiet_change = None
         if isinstance(record, (r.ShardEnded, r.BuildEnded)):
             self.probe_news += self.state.builds[record.build].purpose == "partner"
         match record:

@@ -12,7 +12,7 @@ from tollgate.core.effects import Assemble
 from tollgate.core.hand_merges import HandMerges
 from tollgate.core.landings import Landings, explain
 from tollgate.core.ledger import Ledger, fatal_errors
-from tollgate.core.model import Build, BuildKind, Candidate, Change, Focus, Purpose
+from tollgate.core.model import FIRST, Build, BuildKind, Candidate, Change, Focus, Purpose
 from tollgate.core.pauses import Pauses
 from tollgate.core.refusals import Refusals
 from tollgate.core.state_view import StateView
@@ -31,6 +31,8 @@ HURRY_FROM = 16
 SPARES_FROM = 10
 # In a pool of fewer builds, three hangs in turn end sooner than six side by side.
 SIDE_BY_SIDE_FROM = 3
+# With so many queued, the first change's trial rests while it has no news, for at most this share of a run.
+RESTS_FROM, LONGEST_REST = 128, 0.03
 DECIDES = "It is expected to fail, and this build decides it"
 
 
@@ -54,6 +56,8 @@ class Planner:
         self._landings = Landings(config, ledger, pauses, self.hand_merges, self.refusals)
         # By candidate: when to call `suspect` again, and with which priority and copies.
         self._put_off: dict[int, tuple[float, int, int | None, bool]] = {}
+        # What the first change's trial was last worked out for, when, and until when that holds.
+        self._head_rest: tuple[tuple[int, ...], float, float] = ((), 0.0, 0.0)
 
     def begin_pass(self, *, main_is_fresh: bool) -> None:
         self._pass_began = self._state.index
@@ -216,6 +220,19 @@ class Planner:
         if due := min(filter(None, [due, needs.next_round_at, starts and starts.wake_at]), default=None):
             self._put_off[candidate.id] = (due, priority, asked, is_likely)
         return due
+
+    def suspect_head(self, head: Candidate) -> float | None:
+        """`suspect`, for every step. A long queue has so many that it waits for news of that change."""
+        state, ledger = self._state, self._ledger
+        if len(state.queue) < RESTS_FROM or state.doubt.failing:
+            return self.suspect(head, FIRST)
+        circumstances = (head.id, state.excused, state.blame_from)
+        seen, since, until = self._head_rest
+        if not (ledger.quiet_change == head.change and seen == circumstances and since <= self.now < until):
+            ledger.quiet_change, until = head.change, self.now + LONGEST_REST * state.trend.median_run_seconds
+            until = min(until, self.suspect(head, FIRST) or until)
+            self._head_rest = circumstances, self.now, until
+        return until if until > self.now else None
 
     def _may_fail_early(self, suspect: Candidate) -> bool:
         state = self._state

@@ -38,7 +38,7 @@ def _watch(state: State, planner: Planner, pauses: Pauses) -> float | None:
         return min(filter(None, wakes), default=None)
     wake_at = None
     if head and any(build.failure and not build.excused for build in state.chain_builds(head)):
-        wake_at = planner.suspect(head, FIRST)
+        wake_at = planner.suspect_head(head)
     if head:
         _make_up_passes(state, planner, head)
     tests = [build for build in controls.of_main(state) if build.live]

@@ -208,7 +208,7 @@ class Chain:
         planner, tuning = self._planner, self._tuning
         is_long = len(self._state.queue) > LONG_QUEUE * planner.capacity + SPARE_PLACES
         self._least_room = int(tuning.reserve[is_long] * planner.capacity)
-        if not tuning.own_builds or planner.room <= self._least_room:
+        if self._round.is_thin or planner.room <= self._least_room:
             return
         wanting: list[Entry] = []
         for entry in takewhile(lambda each: each.likely >= likely, self._ready):

@@ -4,6 +4,7 @@ It is laid from a cursor, which moves back only as far as an expectation has cha
 """
 
 import math
+from bisect import bisect_left
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 
@@ -147,6 +148,13 @@ class Line:
         for column in range(max(first, self.head), min(end, self.end)):
             if (entry := self.columns[column]).change.state == "queued":
                 yield entry
+
+    def approved_since(self, time: float) -> int:
+        """About how many of the queued changes were."""
+        columns = range(self.head, self.end)
+        return len(columns) - bisect_left(
+            columns, time, key=lambda each: self.columns[each].change.approved_at
+        )
 
     def laid(self, entry: Entry) -> Candidate | None:
         """Its candidate, if that is on the line as it is now."""

@@ -119,8 +119,8 @@ class Looks:
         for shards, batch in batches.items():
             is_only_look = kind == SURVEY and not batch[0].looks[FIRST]
             gather = tuning.gather[kind and not is_only_look] * round.job.run
-            # Whoever asks for a thin chain would rather save workers.
-            gather *= 1 if tuning.own_builds else 2
+            # Larger batches take fewer scouts for each change.
+            gather *= 2 if round.is_thin else 1
             if not 0 <= now - min(map(wanting.__getitem__, batch)) < gather:
                 self._send(round, kind, batch, shards)
 

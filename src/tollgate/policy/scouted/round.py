@@ -13,6 +13,8 @@ from tollgate.policy.scouted.tuning import Tuning
 # The share of the pool that scouts leave to the chain.
 LEFT_BY_SCOUTS = 0.04
 KNOWN_FROM = 0.8
+# So many approvals in a run never make the chain thin.
+FEW_CHANGES = 32
 # In runs. Most doubts are settled this soon, by builds that were already running.
 SETTLES_WITHIN = 0.06
 
@@ -28,6 +30,15 @@ class Round:
     # The columns at which the chain must end, and scouts.
     window_end: int
     horizon: int
+
+    @cached_property
+    def is_thin(self) -> bool:
+        """Whether to build only what landing needs. A busy pool must keep room for proofs and restarts."""
+        lately = self.line.approved_since(self.planner.now - self.job.run / 2)
+        return (
+            not self.tuning.own_builds
+            or 2 * lately > self.tuning.thin_from * self.planner.capacity + FEW_CHANGES
+        )
 
     @cached_property
     def survey_masks(self) -> float:

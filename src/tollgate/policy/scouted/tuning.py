@@ -44,7 +44,7 @@ class Tuning:
     # A build is cancelled once it rests on an outcome that is less likely than this.
     cancel_below: float = 0.1
     # The chain is built on a prefix that is this likely: with workers to spare, and without.
-    build_at: tuple[float, float] = (0.2, 0.5)
+    build_at: tuple[float, float] = (0.3, 0.5)
     # With workers to spare, for a change that has waited a run.
     build_late_at: float = 0.05
     # Other futures are built too, if they are this likely and a probe would end after a wait of so many runs.
@@ -52,6 +52,8 @@ class Tuning:
     futures_after: float = 1.1
     # False: only what landing needs is built.
     own_builds: bool = True
+    # The same holds while more changes come in a run than this share of the builds that the pool can run.
+    thin_from: float = 0.3
     # A build that nothing can carry is copied until it is expected to hold up fewer changes than this.
     held_up: float = 0.25
     most_copies: int = 4
