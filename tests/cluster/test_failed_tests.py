@@ -50,3 +50,34 @@ def test_only_whole_runs_of_real_pytest_prove_a_verdict(gate, project):
     assert not any("focus" in each for each in api.get("/v1/events?limit=10000")["events"])
     gate.check_promises()
     assert gate.json("audit")["checked"]["control"]
+
+
+A_PAIR = """
+import pathlib, time
+
+def test_pair(): assert not (pathlib.Path("c2").exists() and pathlib.Path("c7").exists())
+
+def test_long(): time.sleep(10)
+"""
+
+
+def test_short_runs_of_real_pytest_find_a_pair_and_decide_nothing(gate, project):
+    suite = project.branch("suite", {"test_a.py": A_PAIR})
+    project.git("push", "origin", f"{suite}:refs/heads/main")
+    gate.job = f"{sys.executable} -m pytest -q -p no:asyncio"
+    api = gate.up("--test-output", "pytest", "--workers", 24, "--shards", 1)
+    assert api.endings(api.approve(project.branch("first"))) == ["merged"]
+
+    commits = [project.branch(f"c{number}") for number in range(10)]
+    changes = list(map(api.approve, commits))
+
+    assert api.endings(*changes) == ["failed" if each == changes[7] else "merged" for each in changes]
+    events = api.get("/v1/events?limit=10000")["events"]
+    short = {each["build"]: each for each in events if "focus" in each}
+    assert {(each["kind"], *each["focus"]["tests"]) for each in short.values()} == {
+        ("scout", "test_a.py::test_pair")
+    }
+    results = [each["result"] for each in events if "result" in each and each.get("build") in short]
+    assert any(each.get("confirmed") for each in results)
+    assert any(each["outcome"] == "failed" for each in results)
+    gate.check_promises()

@@ -1,11 +1,9 @@
-"""Days on which the queue crawls, each beside the same day without its trouble. See docs/known-issues.md."""
+"""Days on which the queue could crawl, each beside the same day without its trouble."""
 
 import pytest
 
 from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.lab.workloads.workload import Defect, Fault
-
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
 
 @pytest.mark.parametrize("count", [0, 8])
@@ -19,7 +17,7 @@ def test_a_verdict_comes_between_short_outages(count):
     assert play.until(10).failed == [2, 6]
 
 
-@pytest.mark.parametrize("tests", [1, pytest.param(8, marks=OPEN)])
+@pytest.mark.parametrize("tests", [1, 8])
 def test_many_pairs_are_found_within_six_runs(tests):
     broken = {n: Defect(test=f"c{n}/t", at=0.6, with_=(f"c{n - 9}",), tests=tests) for n in range(12, 61, 4)}
     play = Play(changes(60, 200, broken), keep_going=False, order="shuffled", suite_tests=1500)

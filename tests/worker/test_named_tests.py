@@ -141,6 +141,20 @@ async def test_a_whole_run_that_replays_a_short_one_has_not_passed(tmp_path):
     assert not verdict.passed and "replayed the result of a short run" in output
 
 
+@pytest.mark.parametrize("kept", ["$OUTSIDE/kept", "$HOME/.cache/kept"])
+@pytest.mark.parametrize("sealed", [True, False])
+@pytest.mark.usefixtures("home")
+async def test_a_script_has_no_short_run_where_its_pass_could_outlast_it(tmp_path, kept, sealed, monkeypatch):
+    if "HOME" in kept:
+        monkeypatch.delenv("TOLLGATE_SHOW")
+    # It keeps any pass, and prints nothing that could give a replay away.
+    command = f'test -e {kept} || {{ test "$TOLLGATE_ONLY_TESTS" && mkdir -p {kept}; }}'
+    short, _ = await ask(tmp_path, command, "good", kind="scout", runs_named_tests=True, sealed=sealed)
+    whole, _ = await run_to_the_end(shell_runner(tmp_path, command, runs_named_tests=True, sealed=sealed))
+    assert not whole.passed
+    assert short.passed == (sealed and "HOME" in kept)
+
+
 @pytest.mark.usefixtures("home")
 async def test_bazels_wrapper_skips_a_sharded_target_as_bazel_demands(tmp_path):
     _, settings = await ask(tmp_path, "grep run_under ~/.bazelrc", "//a:wanted", test_output="bazel")

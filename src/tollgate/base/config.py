@@ -144,9 +144,9 @@ class Job(Section, frozen=True, kw_only=True):
     # off since a job that splits its tests anew on each run could then skip some, and pass. Turn it on if a
     # shard's tests depend only on its number and the checkout. See journal/lost-shards.md.
     rerun_lost_shards: bool = False
-    # It can run only the tests that it is asked for, and keeps no result of that. Verdicts then come up to a
-    # run sooner. Unless `can_focus` sees that this is so, it is off, since a cache could replay such a pass
-    # and land a broken change. Turn it on for any job of which it is true. See journal/short-runs.md.
+    # It can run only the tests that it is asked for, and keeps no result of that in a remote cache. Culprits
+    # are then found sooner. Unless `can_focus` sees that it is so, it is off, since a cache could replay such
+    # a pass and land a broken change. Turn it on wherever it is true. See journal/short-runs-as-hints.md.
     runs_named_tests: bool | None = None
 
     @property
@@ -158,10 +158,14 @@ class Job(Section, frozen=True, kw_only=True):
         return not self.asks_for_seal or (self.runner == "shell" and not can_seal)
 
     @property
+    def may_keep_results(self) -> bool:
+        return not (self.runs_all_tests or only_runs_its_tool(self.command))
+
+    @property
     def can_focus(self) -> bool:
         if self.runs_named_tests is not None:
             return self.runs_named_tests
-        return bool(self.test_output) and (self.runs_all_tests or only_runs_its_tool(self.command))
+        return bool(self.test_output) and not self.may_keep_results
 
     def __reduce__(self) -> tuple[object, ...]:
         """`job_digest` leaves out only the default objects themselves, which a plain pickle would copy."""

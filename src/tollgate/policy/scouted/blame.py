@@ -10,8 +10,9 @@ from functools import partial
 from itertools import chain
 
 from tollgate.core.model import HUNG, Build
+from tollgate.policy.scouted.defects import Defect, Defects
 from tollgate.policy.scouted.evidence import Evidence, Failure
-from tollgate.policy.scouted.job import Job
+from tollgate.policy.scouted.job import SHUFFLED_FROM, Job
 from tollgate.policy.scouted.likelihood import Likelihood, Pattern
 from tollgate.policy.scouted.line import Entry, Line
 from tollgate.policy.scouted.traits import Traits, count, remember, remember_by
@@ -32,6 +33,8 @@ NEW_HUNTS = 4
 CROWD = 25
 # So many failures of one defect show how the job moves its tests.
 LESSON = 3
+# A joint hunt has begun by this share of the time that it takes to find its culprit.
+SHOWN_BY = 0.8
 # Beside reading one build.
 WORK_OF_WEIGHING = 500
 
@@ -43,8 +46,13 @@ class Hunt:
     finding: Finding
     weighed_at: float = -math.inf
     is_over: bool = False
+    # It is for all the tests of one defect. See `defects`.
+    is_joint: bool = False
     # Each with its change, and whether it is built where that stands.
     probes: list[tuple[Build, Entry, bool]] = field(default_factory=list)
+    # Its latest short runs, and whether the test has failed in none.
+    wave: list[Build] = field(default_factory=list)
+    needs_whole_runs: bool = False
     has_taught_sign: bool = False
     has_taught_manner: bool = False
 
@@ -68,6 +76,8 @@ class Blame:
         self.news: list[Failure] = []
         # Builds up to this one have taught the policy before it.
         self.taught_until = 0
+        self._defects, self._weighed_jointly_at = Defects(), -math.inf
+        self._joint: dict[Defect, Hunt] = {}
 
     def against(self, entry: Entry) -> list[Hunt]:
         """The surest first."""
@@ -106,6 +116,7 @@ class Blame:
 
     def weigh(self, likelihood: Likelihood, now: float) -> Iterator[int]:
         """Yields the work done."""
+        yield from self._weigh_jointly(likelihood, now)
         job, self.found = likelihood.job, {}
         for column in sorted(self._against):
             likely = [each for each in self._against[column] if each.finding.culprits[column] > 0.5]
@@ -132,6 +143,26 @@ class Blame:
             self._update(hunt, weighing.finding(lands, partial(self._boost, anchor=hunt.anchor)), now)
             yield WORK_OF_WEIGHING
 
+    def _weigh_jointly(self, likelihood: Likelihood, now: float) -> Iterator[int]:
+        """Keeps one hunt for each of the `Defects`, in place of those of its failures."""
+        job, defects = likelihood.job, self._defects
+        if job.is_joint and 0 <= now - self._weighed_jointly_at < REVIEW[0] * job.run:
+            defects.take(self.news)
+            return
+        self._weighed_jointly_at, before = now, defects.taken
+        findings = yield from defects.weigh(likelihood)
+        self.news += (each for each in before if each not in defects.taken)
+        for hunt in [each for each in self.hunts.values() if each.is_joint or each.anchor in defects.taken]:
+            self._retract(hunt, None)
+            hunt.finding = Finding(hunt.finding.pattern)
+            del self.hunts[hunt.anchor]
+        earlier, self._joint = self._joint, {}
+        for defect, finding in findings.items():
+            if anchor := next((each for each in finding.explains if each not in self.hunts), None):
+                hunt = earlier.get(defect) or Hunt(anchor, Finding(finding.pattern), is_joint=True)
+                hunt.anchor, self.hunts[anchor], self._joint[defect] = anchor, hunt, hunt
+                self._update(hunt, finding, now)
+
     def _due(self, job: Job, now: float) -> Iterator[Hunt]:
         """The hunts to weigh again. It ends those that the queue has passed."""
         evidence = self._evidence
@@ -139,7 +170,7 @@ class Blame:
         touched: dict[str, int] = {}
         for failure in filter(lambda each: each.stands, self.news):
             touched[failure.sign] = touched.get(failure.sign, 0) | evidence.bits(failure.row)
-        for hunt in list(self.hunts.values()):
+        for hunt in [each for each in self.hunts.values() if not each.is_joint]:
             if not hunt.anchor.stands or evidence.tops[hunt.anchor.row] < self._line.head:
                 self._end(hunt)
                 continue
@@ -155,6 +186,9 @@ class Blame:
         # The fewer changes a build holds, the more its failure says.
         for failure in sorted(news, key=lambda each: (evidence.placed[each.row], evidence.tops[each.row])):
             if not failure.stands or failure in self.hunts or failure.explained > 0.5:
+                continue
+            # A short run says nothing of when or where its test shows in a whole one.
+            if failure.build.focus or failure in self._defects.taken:
                 continue
             beside = filter(None, map(self.hunts.get, evidence.failures[failure.row]))
             if not allowed or sum(not each.is_over for each in beside) >= HUNTS_PER_BUILD:
@@ -175,7 +209,7 @@ class Blame:
             failure.unforeseen *= 1 - finding.foresees[failure]
         queued = [chance for column, chance in finding.chances.items() if self._line.columns[column].queued]
         hunt.is_over = sum(queued) < 1 - sure or max(queued) > sure
-        if finding.real < GIVEN_UP_BELOW:
+        if finding.real < GIVEN_UP_BELOW and not hunt.is_joint:
             self._end(hunt)
         elif anchor.build.id > self.taught_until:
             self._learn(hunt)
@@ -203,29 +237,43 @@ class Blame:
 
     def _learn(self, hunt: Hunt) -> None:
         traits, finding = self._traits, hunt.finding
-        if max(finding.culprits.values(), default=0) < 0.9:
-            return
-        if not hunt.has_taught_sign:
+        is_located = max(finding.culprits.values(), default=0) >= 0.9
+        self._learn_manner(hunt, is_located=is_located)
+        if is_located and not hunt.has_taught_sign:
             hunt.has_taught_sign = True
             count(traits.broken_signs, hunt.anchor.sign)
+            traits.pairs.add(finding.paired)
             culprit = self._line.columns[max(finding.culprits, key=finding.culprits.__getitem__)]
             traced = (
                 each for each in self._against[culprit.column] if each.finding.culprits[culprit.column] >= 0.9
             )
-            traits.further_signs.add(any(each.anchor.sign != hunt.anchor.sign for each in traced))
-            id = culprit.change.id
-            seconds, stops = traits.shows.get(id, (math.inf, 0.0))
-            seconds = round(min(seconds, hunt.anchor.seconds), 2)
-            remember_by(traits.shows, id, (seconds, min(1.0, stops + finding.pattern.stops)))
+            signs = {each.sign for each in hunt.failures}
+            is_further = any(each.anchor.sign not in signs for each in traced)
+            traits.further_signs.add(len(signs) - 1 + is_further, len(signs))
+            seconds, stops = traits.shows.get(culprit.change.id, (math.inf, 0.0))
+            # The first failures of a joint hunt's defect pass for those of others.
+            shown_after = max(
+                hunt.anchor.seconds, SHOWN_BY * (hunt.weighed_at - culprit.tested_at) if hunt.is_joint else 0
+            )
+            shows = round(min(seconds, shown_after), 2), min(1.0, stops + finding.pattern.stops)
+            remember_by(traits.shows, culprit.change.id, shows)
+
+    def _learn_manner(self, hunt: Hunt, *, is_located: bool) -> None:
+        traits, finding = self._traits, hunt.finding
         if hunt.has_taught_manner or finding.pattern.is_broad or hunt.anchor.sign == HUNG:
             return
         # Chain builds are cancelled at the first failures, so only scouts show the late ones.
         own = [each for each, chance in finding.fires.items() if chance > 0.9 and each.build.kind == "scout"]
         # Without a name, a change's other defects may show first.
-        own = [each for each in own if each.sign or each.build.state == "failed"]
-        if len({each.row for each in own}) >= LESSON and not any(each.live for each, _, _ in hunt.probes):
+        own = [each for each in own if (each.sign or each.build.state == "failed") and not each.build.focus]
+        if len({each.row for each in own}) < LESSON:
+            return
+        spread = statistics.stdev(math.log(each.seconds) for each in own)
+        is_done = is_located and not any(each.live for each, _, _ in hunt.probes)
+        # The first failures are close together in any order, so only a wide spread tells early.
+        if is_done or (spread > SHUFFLED_FROM and len(own) > LESSON):
             hunt.has_taught_manner = True
-            remember(traits.spreads, round(statistics.stdev(math.log(each.seconds) for each in own), 3))
+            remember(traits.spreads, round(spread, 3))
             seats = {(each.build.candidate, each.shard) for each in own if not each.build.only}
             if len(trees := {tree for tree, _ in seats}) > 1:
                 remember(traits.moves, max(Counter(shard for _, shard in seats).values()) < len(trees))

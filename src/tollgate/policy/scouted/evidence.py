@@ -71,6 +71,8 @@ class Evidence:
         self._free: list[int] = []
         self.failures: dict[int, list[Failure]] = {}
         self.by_sign: dict[str, dict[Failure, None]] = {}
+        # By test: the rows of the short runs that it has passed.
+        self._confirmed: dict[str, set[int]] = {}
         # By row: its last column, and the head's when it began.
         self.tops, self.heads = np.zeros(0, np.intp), np.zeros(0, np.intp)
         self.began = np.zeros(0)
@@ -135,6 +137,20 @@ class Evidence:
 
     def held(self, row: int, columns: range) -> Flags:
         return self._flags(self.bits(row), columns)
+
+    def is_telling(self, row: int) -> bool:
+        return bool(self.began[row] < math.inf and not self.hollow[row])
+
+    def telling_rows(self) -> Indexes:
+        return np.flatnonzero((self.tops != FREE) & (self.began < math.inf) & ~self.hollow)
+
+    def columns_since(self, rows: Indexes) -> Indexes:
+        """All from the first that was queued when one of these builds began."""
+        return np.arange(max(int(self.heads[rows].min()), self.first), int(self.tops[rows].max()) + 1)
+
+    def has_landed(self, columns: Indexes) -> Flags:
+        """For columns without a gap."""
+        return self._flags(self._landed, range(columns[0], columns[-1] + 1))
 
     def relatives(self, columns: Indexes) -> list[dict[int, float]]:
         return [self._line.columns[column].relatives for column in columns.tolist()]
@@ -210,6 +226,8 @@ class Evidence:
         if build.id not in self.rows and not (candidate and self._add(build, candidate, placed)):
             return []
         row = self.rows[build.id]
+        if build.focus:
+            return self._read_short(build, row, build.focus.tests)
         reach, failures = _shown(build, row, job.run)
         for failure in () if job.names_all else failures:
             reach[failure.shard] = min(SURELY_REACHED * failure.seconds, reach[failure.shard])
@@ -227,6 +245,24 @@ class Evidence:
         self.hollow[row] = is_hollow
         self.reach[row], self.began[row] = reach, math.inf if build.began_at is None else build.began_at
         return self._replace_failures(row, failures) if failures or row in self.failures else []
+
+    def _read_short(self, build: Build, row: int, tests: tuple[str, ...]) -> list[Failure]:
+        """It speaks only of the tests that it was asked for."""
+        self.hollow[row], self.reach[row] = False, 0
+        self.began[row] = math.inf if build.began_at is None else build.began_at
+        for test in filter(build.confirms, tests):
+            self._confirmed.setdefault(test, set()).add(row)
+        failed = (each for each in tests if each in build.named_at)
+        return self._replace_failures(
+            row, [Failure(build, row, each, build.only[0], INSTANT) for each in failed]
+        )
+
+    def fails_alone(self, test: str) -> bool:
+        return any(each.build.focus for each in self.by_sign.get(test, ()))
+
+    def alibis(self, test: str) -> list[int]:
+        """The rows of the short runs that it has passed. A test that fails only after others has none."""
+        return [*self._confirmed[test]] if test in self._confirmed and self.fails_alone(test) else []
 
     def _add(self, build: Build, candidate: Candidate, placed: bool) -> bool:
         if (bits := self.tree(candidate)) <= 0:
@@ -288,7 +324,11 @@ class Evidence:
 
     def _drop(self, row: int) -> None:
         self._replace_failures(row, [])
-        del self.rows[self._builds.pop(row).id]
+        del self.rows[(build := self._builds.pop(row)).id]
+        for test in self._confirmed.keys() & build.focus.tests if build.focus else ():
+            self._confirmed[test].discard(row)
+            if not self._confirmed[test]:
+                del self._confirmed[test]
         self.tops[row] = FREE
         self._free.append(row)
 

@@ -13,7 +13,9 @@ from tollgate.policy.scouted.traits import Traits
 UNNAMED, MANY, ABORTED = "", "(any of many tests)", "(it could not be run)"
 # Defects show at any time if the logarithms of their moments spread this widely.
 SHUFFLED_FROM = 0.33
-SCATTERED_FROM, VARIED_FROM = 0.25, 0.45
+SCATTERED_FROM, VARIED_FROM = 0.25, 0.5
+# A short run is given up after this share of a run, and all are if fewer than this share of them answer.
+SHORT_WITHIN, ANSWERS_FROM = 0.35, 0.3
 # Given so many passes, a build straggles past their length, this margin and so many median deviations.
 FEWEST_PASSES, STRAGGLER_MARGIN, STRAGGLER_DEVIATIONS = 8, 0.03, 2.5
 # The ages, in runs, at which it is worked out what has yet to show.
@@ -23,9 +25,21 @@ AGES = np.arange(2 * STEPS_PER_RUN + 1) / STEPS_PER_RUN
 UNSEEN, ALL_UNSEEN = 0.2, 20
 
 
+def is_a_test(sign: str) -> bool:
+    return sign not in (UNNAMED, MANY, HUNG, ABORTED)
+
+
 class Job:
-    def __init__(self, traits: Traits, shards: int, first_guess: float) -> None:
-        self._traits = traits
+    def __init__(
+        self,
+        traits: Traits,
+        shards: int,
+        first_guess: float,
+        *,
+        can_focus: bool = False,
+        is_deep: bool = False,
+    ) -> None:
+        self._traits, self.shards = traits, shards
         # In seconds: a usual pass, and the length past which a build is a straggler.
         self.run, self.straggling = traits.run or first_guess, math.inf
         if len(traits.passes) >= FEWEST_PASSES:
@@ -38,11 +52,14 @@ class Job:
         self.blur = max(0.03, statistics.fmean([0.2, 0.2, *steady]))
         self.flakes = min(max(traits.flakes.value, 0.005), 0.4)
         self.breaks = min(max(traits.breaks.value, 0.005), 0.5)
+        # The share of those that fail only with another change.
+        self.paired = min(max(traits.pairs.value, 0.1), 0.7)
         # That a build of a good tree does not pass on time.
         self.spoils = min(1 - (1 - self.flakes) * (1 - min(traits.mishaps.value, 0.2)), 0.5)
         self._flaked, self._broke = sum(traits.flaky_signs.values()), sum(traits.broken_signs.values())
         self._flaky_signs = traits.flaky_signs
         self.names_all = traits.names_all
+        self.has_short_runs = can_focus and traits.answers.value > ANSWERS_FROM
         # A break tends to fail many tests, so their names say little.
         self.names_scatter = traits.sweeping.value > SCATTERED_FROM
         # Most defects name no test, so one is hard to tell from another.
@@ -53,6 +70,9 @@ class Job:
             and not (self.names_all or self.is_blind)
             and traits.further_signs.value > VARIED_FROM
         )
+        # Its failures are then weighed together, unless short runs can tell them apart.
+        self.is_joint = self.names_vary and not (self.has_short_runs or is_deep)
+        self.is_deep = is_deep
         # By step of age: that a change is yet to show a break, to stop a given shard, and to be withdrawn.
         moments, stops = ([each[part] for each in traits.shows.values()] for part in (0, 1))
         self.unseen = self._later(moments, [1.0] * len(moments), 1, self.breaks)

@@ -13,6 +13,8 @@ MOST_DEPARTED = 256
 # A scout of at most so many changes that names so many tests for each break has met a sweeping one.
 FEW_CHANGES, MANY_TESTS = 32, 4
 MOST_NAMES = 2000
+# Each merge counts as so many short runs that answered.
+FORGIVEN = 0.02
 
 
 class Learner:
@@ -25,6 +27,14 @@ class Learner:
     def note(self, record: r.Record, straggling: float) -> None:
         state, traits = self._state, self._traits
         match record:
+            case r.SymptomSeen() | r.BuildEnded() if (
+                build := state.builds.get(record.build)
+            ) and build.focus:
+                if not build.live and build.began_at is not None and build.state != "lost":
+                    traits.answers.add(
+                        any(build.confirms(each) or each in build.named_at for each in build.focus.tests)
+                        and build.state != "cancelled"
+                    )
             case r.SymptomSeen() if build := state.builds.get(record.build):
                 tests = {each.test for each in build.symptoms if each.shard == record.symptom.shard}
                 traits.names_all |= len(tests - {None}) > 1
@@ -70,10 +80,17 @@ class Learner:
     def landed(self, changes: int) -> None:
         self._traits.breaks.add(0, changes)
         self._traits.withdrawals.add(0, changes)
+        # The job may learn to answer, so it is asked again now and then.
+        self._traits.answers.add(changes * FORGIVEN, changes * FORGIVEN)
 
     def proved_sound(self, build: Build, failures: list[Failure], run: float) -> None:
         """All of its changes have landed."""
-        if build.id <= self._doubted_until or build.excused or any(each.shards > 1 for each in failures):
+        if (
+            build.id <= self._doubted_until
+            or build.excused
+            or build.focus
+            or any(each.shards > 1 for each in failures)
+        ):
             return
         ran = 1 if build.live or failures else worker_seconds(build) / build.shards / run
         self._traits.flakes.add(bool(failures), min(ran, 1))

@@ -70,13 +70,18 @@ class Likelihood:
         fits = anytime + (1 - anytime) * np.exp(-0.5 * np.maximum(abs(apart) - ON_TIME, 0) ** 2)
         if not pattern.is_broad and anchor.sign != MANY:
             fits *= np.where([each.shard == anchor.shard for each in alike], 1, job.moving)
-        return np.asarray(fits)
+        return np.where([bool(each.build.focus) for each in alike], 1.0, fits)
+
+    @cached_property
+    def ran(self) -> Floats:
+        """By shard and row: for how many seconds. Infinite if it ran every test."""
+        reach = np.ascontiguousarray(self.evidence.reach.T)
+        return np.where(np.isnan(reach), self.heard_until - self.evidence.began, reach)
 
     @cached_property
     def _progress(self) -> tuple[Floats, Floats]:
         """By shard and row: the logarithm of how long it has run, and that a shuffled test is yet to show."""
-        reach = np.ascontiguousarray(self.evidence.reach.T)
-        reach = np.where(np.isnan(reach), self.heard_until - self.evidence.began, reach)
+        reach = self.ran
         left = np.interp(reach / self.job.run, (STARTUP, 1), (1, 0))
         if self.job.names_vary:
             # A defect's first test comes at any time, and each of the others at any time after that.

@@ -14,7 +14,7 @@ from tollgate.core.planner import Planner
 from tollgate.core.policy import Memory
 from tollgate.core.state_view import StateView
 from tollgate.policy.landing import end_front
-from tollgate.policy.scouted import verdicts
+from tollgate.policy.scouted import short_runs, sieves, verdicts
 from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.cancel import cut, make_way
 from tollgate.policy.scouted.chain import Chain
@@ -34,10 +34,14 @@ from tollgate.policy.scouted.window import PLACES, SPARE_PLACES, Window
 
 # A queue this short is planned at every event.
 SHORT_QUEUE = 32
+# A queue is deep from the first length until it is back at the second. Joint hunts would then cost too much.
+DEEP_QUEUE = (1200, 900)
 # Between rounds, in seconds. Until a build has passed, an outage can make a run seem very long.
 LEAST_PAUSE, LONGEST_PAUSE = 0.05, 120.0
 # After a gap of this share of a run between rounds, results may be on their way for as long again.
 GAP = 0.08
+# Why a scout is built without the changes ahead of its own.
+ON_MAIN = (WHY[FIRST], ALONE, sieves.ON_MAIN, short_runs.ALONE)
 
 
 def _is_read(build: Build) -> bool:
@@ -56,6 +60,7 @@ class Scouted:
         self.blame = Blame(self.evidence, self.line, self.traits, tuning)
         self._looks = Looks(self.line, config.queue)
         self._probes = Probes(self._looks)
+        self._short_runs = short_runs.ShortRuns(self._looks)
         self._window = Window(config.queue, self.traits.window)
         self._unread = dict.fromkeys(state.builds)
         self._inherited = set(state.builds)
@@ -172,7 +177,9 @@ class Scouted:
         """Yields the work done. The state may move on at each yield."""
         line, tuning, now, since = self.line, self._tuning, planner.now, self._planned_at
         self._has_news, self._has_cancelled, self._planned_at = False, False, now
-        job = Job(self.traits, self._shards, self._first_guess(now))
+        is_deep = len(self._state.queue) > DEEP_QUEUE[bool(self._round and self._round.job.is_deep)]
+        can_focus = bool(planner.focusing_shards)
+        job = Job(self.traits, self._shards, self._first_guess(now), can_focus=can_focus, is_deep=is_deep)
         yield from self._read(job)
         is_deaf = self._listen(job, now, since)
         yield from self.blame.weigh(Likelihood(self.evidence, job, self._heard_until), now)
@@ -229,7 +236,7 @@ class Scouted:
             if build.in_outage:
                 evidence.discard(build)
             elif build.started_at is not None:
-                placed = build.why not in (WHY[FIRST], ALONE) and build.purpose != "fix_search"
+                placed = build.why not in ON_MAIN and build.purpose != "fix_search"
                 self.blame.news += evidence.read(build, job, placed=placed)
             yield 8
         if ended := range(self._taught_head, self.line.head):
@@ -246,7 +253,9 @@ class Scouted:
             lineage = state.lineage(state.candidates[build.candidate], build.base_depth)
             last = itertools.islice(lineage, self._tuning.batch[SURVEY] // 2)
             self._looks.adopt(build, [entries[each.change] for each in last if each.change in entries])
-        elif build.why in (ALONE, IN_PLACE) and build.live:
+        elif build.focus:
+            self._short_runs.adopt(build)
+        elif build.why in (ALONE, IN_PLACE, sieves.ON_MAIN, sieves.IN_PLACE) and build.live:
             self._strays.append(build)
 
     def _give_out_workers(self, round: Round) -> Iterator[int]:
@@ -260,6 +269,7 @@ class Scouted:
         yield from self._looks.recall(round)
         make_way(round)
         yield from chain.build_needed(tuning.build_at[1], -1 - planner.capacity // 25)
+        yield from self._short_runs.send(round)
         yield from self._probes.send(round)
         yield from self._looks.send(round, SURVEY)
         yield from self._looks.send(round, FIRST)

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from tollgate.core.model import HUNG
+from tollgate.policy.scouted import short_runs, sieves
 from tollgate.policy.scouted.blame import CROWD, Hunt
 from tollgate.policy.scouted.job import ABORTED, MANY, UNNAMED
 from tollgate.policy.scouted.line import Entry
@@ -35,12 +36,15 @@ class Probes:
         self._hunts |= dict.fromkeys(each for each in hunts.values() if not each.is_over)
         for hunt in sorted(self._hunts, key=lambda each: min(each.finding.chances, default=0)):
             doubts = _doubts(round, hunt) if hunts.get(hunt.anchor) is hunt else {}
-            _recall(round, hunt, doubts)
+            (sieves.recall if hunt.is_joint else _recall)(round, hunt, doubts)
             if not doubts:
                 del self._hunts[hunt]
-            elif sum(doubts.values()) >= WORTH_A_HUNT or hunt.probes:
+            elif not short_runs.serves(round, hunt) and (sum(doubts.values()) >= WORTH_A_HUNT or hunt.probes):
                 before = len(hunt.probes)
-                self._widen(round, hunt, doubts)
+                if hunt.is_joint:
+                    sieves.send(round, self._looks, hunt, doubts)
+                else:
+                    self._widen(round, hunt, doubts)
                 yield WORK_OF_A_SCOUT // 4 * (len(hunt.probes) - before)
             yield len(doubts) + len(hunt.probes) + WORK_OF_A_SCOUT // 4
         yield from self._test_crowds_alone(round)

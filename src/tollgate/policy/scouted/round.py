@@ -1,5 +1,6 @@
 """What the stages of one round of planning share."""
 
+import math
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -43,7 +44,7 @@ class Round:
     @cached_property
     def survey_masks(self) -> float:
         if self.job.names_vary:
-            return self.tuning.varied_survey_masks
+            return self.tuning.varied_survey_masks if self.job.is_deep else math.inf
         return self.tuning.blind_survey_masks if self.job.is_blind else self.tuning.survey_masks
 
     @cached_property

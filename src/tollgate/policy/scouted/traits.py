@@ -43,7 +43,11 @@ class Traits(Struct):
     # Of failed builds of a few changes: those that name many tests.
     sweeping: Share = field(default_factory=lambda: Share(0, 4, 100))
     # Of the signs that were traced to a change: those that were not its first.
-    further_signs: Share = field(default_factory=lambda: Share(0, 2, 100))
+    further_signs: Share = field(default_factory=lambda: Share(3, 4, 100))
+    # Of the defects that were traced: those that take a second change.
+    pairs: Share = field(default_factory=lambda: Share(1, 5, 100))
+    # Of short runs: those that say in time whether their tests pass.
+    answers: Share = field(default_factory=lambda: Share(8, 8, 100))
     # Of changes.
     breaks: Share = field(default_factory=lambda: Share(4, 100, 600))
     withdrawals: Share = field(default_factory=lambda: Share(1, 100, 1000))

@@ -17,7 +17,8 @@ class Tuning:
     survey_masks: float = 1.0
     # Without test names, a survey that meets a mask also misleads blame.
     blind_survey_masks: float = 0.6
-    # Where a defect goes by several names, each counts as a mask, and stops its shard only late.
+    # Where a defect goes by several names, each counts as a mask, and stops its shard only late. That is for
+    # a deep queue. In any other, a shard that is stopped early has cost little, so surveys don't wait.
     varied_survey_masks: float = 2.0
     only_look_masks: float = 0.15
     # For a first look and a survey: how long changes are gathered, and the largest batch.
@@ -35,6 +36,8 @@ class Tuning:
     probes_of_one: tuple[int, int] = (2, 7)
     # The most that test a change alone.
     probes_alone: int = 16
+    # The most sieves of a joint hunt.
+    sieves: int = 48
     # A hunt is over at this chance.
     sure: float = 0.99
 

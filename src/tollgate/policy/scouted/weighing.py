@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from tollgate.core.model import HUNG
 from tollgate.policy.scouted.evidence import Evidence, Failure, Flags, Floats, Indexes, product
 from tollgate.policy.scouted.job import UNNAMED
-from tollgate.policy.scouted.likelihood import LATE, Likelihood, Pattern
+from tollgate.policy.scouted.likelihood import LATE, MISSED, Likelihood, Pattern
 
 # A build is read if its last change is within so many places behind a possible culprit.
 NEAR = 96
@@ -147,7 +147,7 @@ class Weighing:
         self._anchor, self._before = anchor, before
         # Another hunt may still name a change that the evidence has since forgotten.
         self._known = {column: chance for column, chance in known.items() if column >= evidence.first}
-        own = [each for each, chance in before.explains.items() if chance > 0.5]
+        own = [each for each, chance in before.explains.items() if chance > 0.5 and not each.build.focus]
         self._pattern = pattern = likelihood.pattern(anchor, own or [anchor])
         job, share = likelihood.job, likelihood.same_shard(pattern)
         self._likelihood, self._step = likelihood, TOGETHER * job.run
@@ -202,15 +202,15 @@ class Weighing:
         logs[conditions.priors == 0] = -np.inf
         top = max(float(logs.max()), float(general.max()))
         guesses, general = np.exp(logs - top) * conditions.priors, np.exp(general - top)
-        finding.by_itself = _by_column(columns, guesses.sum(axis=1) / (guesses.sum() + general.sum()))
+        finding.by_itself = by_column(columns, guesses.sum(axis=1) / (guesses.sum() + general.sum()))
         # Where names vary, another hunt may have found this very defect, with or without a partner.
         boosted = slice(None if self._likelihood.job.names_vary else 1)
         guesses[:, boosted] *= [[boost(column)] for column in columns.tolist()]
         total = guesses.sum() + general.sum()
         guesses, general = guesses / total, general / total
         finding.real, finding.general = 1 - float(general[0]), float(general[1:].sum())
-        finding.culprits = _by_column(columns, guesses.sum(axis=1))
-        finding.chances = _by_column(columns, (guesses * conditions.fails).sum(axis=1))
+        finding.culprits = by_column(columns, guesses.sum(axis=1))
+        finding.chances = by_column(columns, (guesses * conditions.fails).sum(axis=1))
         finding.paired, finding.partner = conditions.partner(guesses.sum(axis=0))
 
         fires = general[1] * struck + general[2] * shaken
@@ -275,6 +275,8 @@ class Weighing:
     def _weights(self, rows: Indexes) -> Floats:
         """By build, as logarithms: how much likelier what it showed is if it has the defect."""
         ratios = self._likelihood.silences(self._anchor, self._pattern, rows)
+        if alibis := self._evidence.alibis(self._anchor.sign):
+            ratios[np.isin(rows, alibis)] = MISSED
         if self._known and self._anchor.sign and not self._pattern.is_broad:
             # Where the test would fail anyway, a failure says nothing, and so neither may a silence.
             holds = self._evidence.held_by(np.array([*self._known]), rows) & self._evidence.placed[rows]
@@ -418,6 +420,6 @@ def _sample(kinds: NDArray[np.int8], culprits: Indexes) -> tuple[Indexes, Floats
     return taken, counts[taken]
 
 
-def _by_column(columns: Indexes, chances: Floats) -> dict[int, float]:
+def by_column(columns: Indexes, chances: Floats) -> dict[int, float]:
     kept = chances > NEGLIGIBLE
     return dict(zip(columns[kept].tolist(), chances[kept].tolist(), strict=True))

@@ -141,6 +141,10 @@ class Sandbox:
         """To a job that asks for a seal, or does not. That needs no network of its own."""
         return sealed and self._isolation.enabled and not self._has_engine
 
+    def keeps_files(self, *, sealed: bool) -> bool:
+        """Whether such a job can leave files for a later one, outside the caches that go by content."""
+        return bool(self._isolation.shown) or not self.gives_own_root(sealed=sealed)
+
     def for_gate(self, gate: str, tenant: Tenant, dir: Path, own_caches: Path | None) -> "Sandbox":
         """Both folders are inside this sandbox's own, and so are hidden from jobs."""
         other = copy.copy(self)

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import psutil
 
+from tollgate.core.model import Focus
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault
 from tollgate.protocol.messages import ALL_THE_ROOM
 from tollgate.runtime.pipes import for_transport
@@ -89,8 +90,20 @@ class ShellRunner(Runner):
         return self.workspace.folder / "job-running"
 
     @property
+    def _focus(self) -> Focus | None:
+        """A script that could leave a short run's pass on this machine runs whole instead."""
+        job = self.assignment.job
+        if (
+            job.runs_named_tests
+            and job.may_keep_results
+            and self.sandbox.keeps_files(sealed=job.asks_for_seal)
+        ):
+            return None
+        return self.assignment.focus
+
+    @property
     def _is_short(self) -> bool:
-        return self.assignment.focus is not None and not self.assignment.focus.then_rest
+        return self._focus is not None and not self._focus.then_rest
 
     @property
     def _kind(self) -> str:
@@ -181,7 +194,7 @@ class ShellRunner(Runner):
         began = self._running_flag.stat().st_mtime
         # Started and ended in a task of its own, so that no cancellation can land half way through either.
         stop = asyncio.Event()
-        watch = FailureWatch(self.assignment.job, self.report_failure, self.assignment.focus)
+        watch = FailureWatch(self.assignment.job, self.report_failure, self._focus)
         watch.report_long_test = self.report_long_test
         job = asyncio.create_task(self._launch_job(log, watch, stop))
         try:
@@ -220,7 +233,7 @@ class ShellRunner(Runner):
         if watch.preset:
             environment = watch.preset.adapt(environment, self._checkout, launch.checkout)
         files = ToolFiles(launch, environment, self.sandbox.user, self._checkout)
-        first = focus.switches(self.assignment.focus, self.assignment.job.test_output, files) + self._check
+        first = focus.switches(self._focus, self.assignment.job.test_output, files) + self._check
         # The sandbox may hide the worker's temporary folder.
         first = f'test -d "${{TMPDIR:-/}}" || mkdir -p "$TMPDIR"\n{first}'
         command = self.assignment.job.command
@@ -305,7 +318,7 @@ class ShellRunner(Runner):
             "TOLLGATE_SHARDS": str(given.job.shards),
             "TOLLGATE_CHECKOUT": str(checkout),
             MARK: str(self.workspace.folder),
-            **focus.variables(given.focus),
+            **focus.variables(self._focus),
         }
 
 
