@@ -2,6 +2,8 @@
 
 import math
 
+from tollgate.core.verdicts.ladder_planner import Lead
+
 from experiments.whole_queue_blame.inference.blame import Beliefs
 from experiments.whole_queue_blame.inference.evidence import HANG, UNBUILDABLE, UNNAMED, Signature
 from experiments.whole_queue_blame.inference.findings import Finding
@@ -13,7 +15,6 @@ from tollgate.base.wording import named_changes
 from tollgate.core.model import HUNG, Build
 from tollgate.core.planner import Planner
 from tollgate.core.state_view import StateView
-from tollgate.core.verdicts.ladder_planner import Lead
 
 SHOWN = 3
 
