@@ -10,7 +10,7 @@ LISTED = {
     ("core/appeals/apply_appeals.py", STORIES): [
         ("it takes many passes", "not appeal.passes_lacking(state.thresholds)", "True"),
         ("a pass that may be a replay does not count", '"rebuild" and build.is_uncached:', '"rebuild":'),
-        ("a failure lowers the score", "appeal.failures += failures", "pass"),
+        ("a failure lowers the score", "appeal.failures += 1\n        appeal.round", "appeal.round"),
         ("a rebuild that is stopped in trouble counts", " or build.failure or build.symptoms", ""),
         (
             "so does one that outlasted a pass",

@@ -3,6 +3,7 @@
 from tests.mutations.mutation import Mutation
 
 RULE, PENDING = "tests/stories/test_short_rule.py", "tests/stories/test_pending_verdicts.py"
+SMALL = "tests/stories/test_steps_first.py"
 LISTED = {
     ("core/verdicts/short.py", RULE): [
         ("it takes eight failures", "FAILURES, CONTROLS, MACHINES = 8,", "FAILURES, CONTROLS, MACHINES = 7,"),
@@ -22,13 +23,30 @@ LISTED = {
     ("core/verdicts/short.py", PENDING): [("and a returned one", "has_used_its_return(change) or ", "")],
     ("core/rules.py", RULE): [
         ("a pass must be waiting", " and short.holds_up_a_pass(order.state, head)", ""),
-        ("only in a large pool", " and bar.capacity >= LARGE_FROM", ""),
+        ("only in a large pool", "    if bar.capacity >= LARGE_FROM:", "    if True:"),
+    ],
+    ("core/verdicts/steps_first.py", SMALL): [
+        (
+            "a small pool takes two late failures",
+            "LATE_FAILURES, BY_CHANCE = 2,",
+            "LATE_FAILURES, BY_CHANCE = 1,",
+        ),
+        ("and more for a test that flakes", "if share else 0", "if False else 0"),
+    ],
+    ("core/rules.py", SMALL): [
+        (
+            "a small pool heeds the vetoes",
+            "found and not short.ShortRule(order, bar.now).sees_trouble",
+            "found",
+        ),
+        ("somebody must be waiting", " and suspect.change != state.queue[-1]", ""),
+        ("proofs do not pile up", "not any(overdue_verdicts(state, bar.now))", "True"),
     ],
     ("core/planner.py", RULE): [("confirm_first holds", "config.queue.confirm_first or ", "")],
     ("core/verdicts/proof.py", RULE): [("three failures are late", " or lacking_late(order) else", " else")],
     ("core/appeals/rebuilds.py", PENDING): [
         ("a pending verdict lapses", "while self._pending and self._lapses_at <= now:", "while False:"),
-        ("a full pool does not starve a proof", "(id := self._overdue) and", "(id := 0) and"),
+        ("a full pool does not starve a proof", "self._overdue if may_start else ()", "()"),
     ],
     ("core/appeals/apply_appeals.py", PENDING): [
         ("a lapse forgives no failure", "if not change.lapsed:", "if True:"),

@@ -54,7 +54,7 @@ LISTED = {
         ("one undeclared job is enough", "any(map(is_undeclared", "all(map(is_undeclared"),
     ],
     ("core/verdicts/proof.py", "tests/stories/test_control_rules.py"): [
-        ("the full proof takes many runs", "if any(lacking(order)) or", "if"),
+        ("the full proof takes many runs", " or any(lacking(order)) or", " or"),
         ("a doubt calls for more failures", " + MORE_FAILURES * doubts", ""),
         ("so does a test that has flaked", "UNSTEADY) if share else 0", "UNSTEADY) if False else 0"),
     ],

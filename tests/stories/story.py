@@ -40,8 +40,10 @@ class Story:
         runs_named_tests: bool | None = None,
         rerun_lost_shards: bool = False,
         forks_early: bool = False,
+        confirm_first: bool = True,
         **queue: Any,
     ) -> None:
+        """A story that is told build by build has the full proof first, unless it says otherwise."""
         config = Config(
             repo=Repo(url="origin", **repo or {}),
             jobs=(
@@ -54,7 +56,9 @@ class Story:
                     rerun_lost_shards=rerun_lost_shards,
                 ),
             ),
-            queue=Queue(policy=policy if isinstance(policy, str) else "classic", **queue),
+            queue=Queue(
+                policy=policy if isinstance(policy, str) else "classic", confirm_first=confirm_first, **queue
+            ),
         )
         self.world = World(config, POLICIES[policy] if isinstance(policy, str) else policy, workers, machines)
         self.origin, self.workers = self.world.origin, self.world.workers

@@ -213,10 +213,10 @@ def test_a_sound_tree_is_cleared_though_several_of_its_builds_are_stopped_late(b
     failed = fails_in_trouble(gate, pull=False)
     gate.next_round()
     gate.passes("~B")
-    for seconds, end in [(10, gate.passes), (11, gate.loses)] * 3:
+    for seconds, end in [(10, gate.passes), (11, gate.loses)] * 9:
         gate.wait(seconds)
         end("~B")
-    for _ in range(PASSES + 3):
+    for _ in range(PASSES + 9):
         assert failed.confirmation == "confirmed"
         gate.passes("~B")
     assert failed.confirmation == "overturned"
@@ -226,8 +226,6 @@ def test_a_change_that_hangs_half_its_runs_is_not_cleared_though_the_queue_stops
     gate = begin(workers=2, machines=2)
     failed = fails_in_trouble(gate)
     for number in range(200):
-        if failed.id not in gate.world.state.appeals:
-            break
         gate.next_round()
         gate.wait(0 if gate.rebuilds else gate.world.state.trend.run_seconds + 30)
         gate.wait(10)
@@ -237,7 +235,7 @@ def test_a_change_that_hangs_half_its_runs_is_not_cleared_though_the_queue_stops
             gate.wait(1)
             gate.approve(f"C{number}")
             gate.passes(*gate.workers.runs)
-    assert failed.id not in gate.world.state.appeals and failed.confirmation == "confirmed"
+    assert failed.confirmation == "confirmed" and score(gate) < 0
 
 
 def test_a_lost_rebuild_is_repeated_but_not_for_ever(gate):

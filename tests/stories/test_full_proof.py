@@ -7,7 +7,7 @@ from tollgate.core.verdicts.proof import FAILURES, PASSES
 
 
 def busy_gate(policy: str = "classic") -> TimedStory:
-    gate = TimedStory(policy, workers=SMALL)
+    gate = TimedStory(policy, workers=SMALL, confirm_first=True)
     gate.approve("B", effect="breaks")
     gate.approve(*"CDEFGHIJKLMNOPQRSTU")
     return gate

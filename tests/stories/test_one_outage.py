@@ -1,4 +1,4 @@
-"""One outage, at every offset and of every length, fails no good change, whatever its job prints."""
+"""One outage, at every offset and of every length, leaves no good change failed, whatever its job prints."""
 
 from dataclasses import dataclass
 from itertools import product
@@ -41,7 +41,10 @@ class Outage(TimedStory):
     kind = Kind()
 
     def _go_on(self, job, build, age):
-        kind, world, has_it = self.kind, self.world, build.kind != "main"
+        kind, world, has_it = self.kind, self.world, "A" in self.origin.trees[job.run.tree]
+        if has_it and self.fails_otherwise(build):
+            world.end(job, "failed", "another cause")
+            return
         if has_it and kind.shows and age >= 6 and not job.held.symptoms:
             self.workers.show(job, tuple(Symptom(job.shard, age, each) for each in kind.shows))
         has_test = job.shard == (0 if has_it else kind.shard_without) and world.has_tests(job.run)
@@ -56,6 +59,9 @@ class Outage(TimedStory):
     def is_down_at(self, age):
         return False
 
+    def fails_otherwise(self, build):
+        return False
+
 
 @pytest.mark.parametrize(
     ("pool", "setting"),
@@ -67,12 +73,42 @@ def test_a_good_change_lands(kind, setting, pool):
         {setting: True} if setting else {}
     )
     for offset, length in product((0, 20, 80, 120, 200), (15, 60, 150, 400, 900)):
-        gate = Outage("scouted", workers=POOLS[pool], **settings)
+        gate = Outage("scouted", workers=POOLS[pool], confirm_first=True, **settings)
         gate.kind, gate.is_down_at = KINDS[kind], range(offset, offset + length).__contains__
         gate.approve("A")
         gate.finish(runs=60)
         assert gate.change("A").state == "merged", (offset, length)
         gate.the_end()
+
+
+def with_another_behind(kind, outage, *, is_suspected=False, **settings):
+    """Returns whether A was failed for a while. Nobody acts, and it has no pull request."""
+    gate = Outage("scouted", selective=kind.selective, **settings)
+    gate.kind, gate.is_down_at = kind, lambda age: outage.start <= age < outage.stop
+    gate.fails_otherwise = lambda build: is_suspected and build.attempt <= 2 and build.change == gate.ids["A"]
+    gate.approve("A", "C")
+    gate.finish(runs=60)
+    assert sorted("".join(gate.commits)) == ["A", "C", "Z"], outage
+    gate.the_end()
+    return gate.change("A").state == "failed"
+
+
+@pytest.mark.parametrize("pool", POOLS)
+@pytest.mark.parametrize("kind", KINDS)
+def test_it_lands_in_the_end_though_a_verdict_may_come_before_its_proof(kind, pool):
+    for offset, length in product((0, 20, 80, 120, 200), (15, 60, 150, 400, 900)):
+        with_another_behind(KINDS[kind], range(offset, offset + length), workers=POOLS[pool])
+
+
+@pytest.mark.parametrize("confirm_first", [False, True])
+def test_so_it_does_in_the_worst_case_for_the_short_rule(confirm_first):
+    """It is suspected for another reason, and an outage ends before any control has reached the test."""
+    kind = Kind(reached_at=(30, 90), then="goes on")
+    has_failed = [
+        with_another_behind(kind, range(at, at + 56), is_suspected=True, confirm_first=confirm_first)
+        for at in range(20, 44, 2)
+    ]
+    assert any(has_failed) != confirm_first
 
 
 @pytest.mark.parametrize("runs", [10, 30, 500])

@@ -7,8 +7,8 @@ from tests.stories.timed import HUNG_AT, LARGE, RUN, SHARDS, TICK, TimedStory
 from tollgate.base.errors import Conflict
 from tollgate.base.wording import FORCED_OFF, JOBS_EDITED
 from tollgate.core import records as r
+from tollgate.core.appeals.pending import OVERDUE_RUNS
 from tollgate.core.appeals.proofs import OUT_OF_TIME
-from tollgate.core.appeals.rebuilds import OVERDUE_RUNS
 
 DAY = 86_400
 

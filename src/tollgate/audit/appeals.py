@@ -112,7 +112,7 @@ class AppealChecks:
             else:
                 self._require("returned", False, f"{what}, and had not ended")
             return
-        is_wanted = approval.get("pull") or self._has_had_no_proof(failed)
+        is_wanted = self._has_had_no_proof(failed) or approval.get("pull")
         is_same = _work_of(approval) == _work_of(failed.approval) and is_wanted
         self._require("returned", is_same and failed.state == "failed", f"{what}, as other work or unasked")
         if failed.ending["type"] == "rejected":

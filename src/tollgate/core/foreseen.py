@@ -4,6 +4,8 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
+from tollgate.core.appeals.apply_appeals import settle_child
+from tollgate.core.appeals.model import RUN_REASONS, Appeal
 from tollgate.core.model import Change, Landing, Rejection, Step
 from tollgate.core.state import State
 from tollgate.core.verdicts.explanation import explanation
@@ -12,7 +14,7 @@ from tollgate.core.verdicts.explanation import explanation
 def foreseen_endings(state: State, landing: Landing, commits: Sequence[str], now: float) -> Iterator[Change]:
     """In the queue's order. `commits` has one for each step."""
     # A whole copy would take seconds. These, and main, are all that one ending changes for the next.
-    then = replace(state, changes=dict(state.changes), queue=list(state.queue))
+    then = replace(state, changes=dict(state.changes), queue=list(state.queue), appeals=dict(state.appeals))
     landed, made = set[str](), iter(commits)
     for part in landing.parts:
         if isinstance(part, Rejection):
@@ -48,5 +50,7 @@ def _failed(then: State, rejection: Rejection, landed: set[str], now: float) -> 
     change.landed_meanwhile = tuple(
         commit for commit in change.covers if commit in landed or not then.may_bring(change, commit)
     )
+    if change.reason in RUN_REASONS or (change.reason == "parent" and settle_child(then, change)):
+        then.appeals[change.id] = Appeal()
     change.because_of, change.evidence = explanation(then, change, change.because_of, change.evidence)
     return change

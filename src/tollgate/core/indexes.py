@@ -38,6 +38,8 @@ class Indexes:
         self.open_by_name: dict[str, set[int]] = {}
         # The changes whose appeals are won.
         self.won_appeals: set[int] = set()
+        # Those whose verdicts on tests are pending and not yet won, oldest first.
+        self.pending_appeals: dict[int, None] = {}
         # Those whose appeal has opened, moved on or closed since the gate last looked.
         self.stirred_appeals: set[int] = set()
 
@@ -53,16 +55,20 @@ class Indexes:
 
     def add_appeal(self, change: Change, appeal: Appeal) -> None:
         self.add_names(change)
+        if appeal.tree and change.confirmation == "pending":
+            self.pending_appeals[change.id] = None
         self.note_appeal(change.id, appeal)
 
     def note_appeal(self, change: int, appeal: Appeal) -> None:
         self.stirred_appeals.add(change)
         if appeal.is_won:
             self.won_appeals.add(change)
+            self.pending_appeals.pop(change, None)
 
     def remove_appeal(self, change: Change) -> None:
         self.remove_names(change)
         self.won_appeals.discard(change.id)
+        self.pending_appeals.pop(change.id, None)
         self.stirred_appeals.add(change.id)
 
     def forget(self, candidate: int) -> None:

@@ -19,6 +19,7 @@ from tollgate.core.state_view import StateView
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.control_planner import ControlPlanner
 from tollgate.core.verdicts.order import Order
+from tollgate.core.verdicts.proof import untried_machine
 from tollgate.core.verdicts.short import ShortRule
 from tollgate.core.verdicts.short_starts import ShortStarts, Starts
 from tollgate.core.verdicts.trial import PROMPT_TRIES, Needs, Trial
@@ -206,8 +207,11 @@ class Planner:
             if build.priority > priority:
                 self.prioritize(build, priority)
         starts = self._start_for_short_rule(candidate, priority, copies or 1, is_likely=is_likely)
-        is_early = bool(starts) and self._may_fail_early(candidate)
-        needs = self._needs(candidate, failed, is_early=is_early)
+        order = Order.of(state, candidate)
+        is_early = rules.may_fail_early(state, candidate, self.bar) and (
+            bool(starts) if self.is_large else self._has_no_doubt(order)
+        )
+        needs = self._needs(candidate, Trial(order, failed, self.now), is_early=is_early)
         asked = copies
         if needs.next_round_at or is_early:
             # The copies of one round would count once.
@@ -234,10 +238,6 @@ class Planner:
             self._head_rest = circumstances, self.now, until
         return until if until > self.now else None
 
-    def _may_fail_early(self, suspect: Candidate) -> bool:
-        state = self._state
-        return suspect.change != state.queue[-1] and rules.may_use_short_rule(state, suspect, self.bar)
-
     def _start_for_short_rule(
         self, suspect: Candidate, priority: int, copies: int, *, is_likely: bool
     ) -> Starts | None:
@@ -258,15 +258,22 @@ class Planner:
             self.controls.start_round(suspect, priority, starts.controls)
         return starts
 
-    def _needs(self, suspect: Candidate, failed: Sequence[Build], *, is_early: bool) -> Needs:
+    def _has_no_doubt(self, order: Order) -> bool:
+        if not order.failures or (order.passed_controls and untried_machine(order)):
+            return False
+        return not ShortRule(order, self.now).sees_trouble
+
+    def _needs(self, suspect: Candidate, trial: Trial, *, is_early: bool) -> Needs:
         """For the full proof. If that is expected to follow the verdict, nothing is spent on haste."""
-        order = Order.of(self._state, suspect)
+        is_cramped = self.capacity < SIDE_BY_SIDE_FROM
+        if is_early and not self.is_large:
+            return trial.needs_for_four_steps(is_cramped=is_cramped)
         in_a_hurry = not is_early and (self.is_large or self.controls.holds_up(suspect) > HURRY_FROM)
-        return Trial(order, failed, self.now).needs(
+        return trial.needs(
             in_a_hurry=in_a_hurry,
-            has_copies=in_a_hurry and self.is_large and len(order.failures) >= PROMPT_TRIES,
+            has_copies=in_a_hurry and self.is_large and trial.has_failed_again,
             has_room=self.room > self.capacity // SPARES_FROM,
-            is_cramped=self.capacity < SIDE_BY_SIDE_FROM,
+            is_cramped=is_cramped,
         )
 
     def _start_controls(

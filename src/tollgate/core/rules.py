@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from tollgate.core.appeals.pending import overdue_verdicts
 from tollgate.core.model import (
     MAX_NAMED_TESTS,
     Build,
@@ -21,7 +22,7 @@ from tollgate.core.model import (
     Step,
 )
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls, outages, proof, short
+from tollgate.core.verdicts import controls, outages, proof, short, steps_first
 from tollgate.core.verdicts import lost_builds as losses
 from tollgate.core.verdicts.order import Order
 from tollgate.core.verdicts.proof import Proof
@@ -230,6 +231,8 @@ class Verdict(NamedTuple):
     proof: Proof | None = None
     # If it rests on the short rule.
     grounds: short.Grounds | None = None
+    # If its proof has only the four steps so far.
+    is_pending: bool = False
 
     @property
     def rejection(self) -> Rejection:
@@ -240,7 +243,16 @@ class Verdict(NamedTuple):
             return replace(cited, failures=failures, controls=passes)
         if self.proof:
             first, control, _, last = self.proof
-            return Rejection(change, build.id, control.id, "", first.id, last.id, whole_results=True)
+            return Rejection(
+                change,
+                build.id,
+                control.id,
+                "",
+                first.id,
+                last.id,
+                whole_results=True,
+                is_pending=self.is_pending,
+            )
         return Rejection(change, build.id, note=build.note if build.reason in ("conflict", "refused") else "")
 
 
@@ -250,8 +262,12 @@ def verdict_by(state: State, failed: Build, bar: Bar) -> Verdict | None:
     return verdict(state, state.candidates[failed.candidate], bar, test)
 
 
-def may_use_short_rule(state: State, suspect: Candidate, bar: Bar) -> bool:
-    return bar.may_be_early and bar.capacity >= LARGE_FROM and short.may_fail_early(state, suspect)
+def may_fail_early(state: State, suspect: Candidate, bar: Bar) -> bool:
+    """Whether its verdict may come before its full proof, unless the builds show trouble."""
+    if not (bar.may_be_early and suspect.change != state.queue[-1] and short.may_fail_early(state, suspect)):
+        return False
+    # A small pool that has had no spare workers for the last proof would have none for this one.
+    return bar.capacity >= LARGE_FROM or not any(overdue_verdicts(state, bar.now))
 
 
 def verdict(state: State, head: Candidate, bar: Bar, test: str | None = None) -> Verdict | None:
@@ -270,7 +286,13 @@ def verdict(state: State, head: Candidate, bar: Bar, test: str | None = None) ->
     failed.sort(key=lambda each: (each.failure and each.failure.test) != test)
     if found := proof.find(order := Order.of(state, head), failed):
         return Verdict(found.deciding, found)
-    return _by_short_rule(order, head, failed, bar.now) if may_use_short_rule(state, head, bar) else None
+    if not (order.failures and may_fail_early(state, head, bar)):
+        return None
+    if bar.capacity >= LARGE_FROM:
+        return _by_short_rule(order, head, failed, bar.now)
+    found = steps_first.find(order, failed)
+    is_clear = found and not short.ShortRule(order, bar.now).sees_trouble
+    return Verdict(found.deciding, found, is_pending=True) if found and is_clear else None
 
 
 def _by_short_rule(order: Order, head: Candidate, failed: Sequence[Build], now: float) -> Verdict | None:

@@ -55,19 +55,27 @@ def _has_passed(state: State, appeal: Appeal, build: Build) -> bool:
 
 
 def _wait_for_parents(state: State, change: Change) -> None:
+    if settle_child(state, change):
+        appeal = Appeal(parents={id: state.changes[id].retried_as for id in change.needs})
+        for id, retried_as in appeal.parents.items():
+            if not retried_as:
+                state.appeals[id].children.append(change.id)
+        appeal.is_won = all(appeal.parents.values())
+        _open(state, change, appeal)
+
+
+def settle_child(state: State, change: Change) -> bool:
+    """Of one that has failed for its parents. It is pending if it may return with one that failed early.
+
+    Returns whether it may return at all.
+    """
     parents = [*filter(None, map(state.changes.get, change.needs))]
     all_may_return = all(parent.retried_as or state.may_return(parent) for parent in parents)
     change.confirmation = "pending" if any(map(_has_failed_early, parents)) else "confirmed"
-    if is_returnable(change) and 0 < len(parents) == len(change.needs) and all_may_return:
-        appeal = Appeal(parents={parent.id: parent.retried_as for parent in parents})
-        for parent in parents:
-            if not parent.retried_as:
-                state.appeals[parent.id].children.append(change.id)
-        appeal.is_won = all(appeal.parents.values())
-        change.failed_early = change.confirmation == "pending"
-        _open(state, change, appeal)
-    else:
+    if not (may_return := is_returnable(change) and 0 < len(parents) == len(change.needs) and all_may_return):
         change.confirmation = "confirmed"
+    change.failed_early = change.confirmation == "pending"
+    return may_return
 
 
 def _has_failed_early(change: Change) -> bool:
@@ -137,7 +145,7 @@ def _is_the_last_opening(state: State, appeal: Appeal, build: Build) -> bool:
 
 def _score(state: State, appeal: Appeal, build: Build) -> None:
     """Each counts, even after its round has ended. To leave any out could favour a tree's lucky runs."""
-    seconds, failures = round(_seconds(build), 3), 0
+    seconds = round(_seconds(build), 3)
     if _has_passed(state, appeal, build):
         appeal.shortest_pass_seconds = (
             min(appeal.shortest_pass_seconds, seconds) if appeal.passes else seconds
@@ -145,16 +153,16 @@ def _score(state: State, appeal: Appeal, build: Build) -> None:
         appeal.passes.append(build.id)
         appeal.round_passes += bool(appeal.opening)
     elif _went_badly(build):
-        failures = 1
+        appeal.failures += 1
+        appeal.round_failures += bool(appeal.opening)
     else:
         appeal.losses += bool(appeal.opening) and build.state == "lost"
         appeal.stops = sorted([*appeal.stops, seconds])[-MOST_STOPS:]
     # A stopped build may have hung. Any margin would be a span in which a build can pass, and can't fail.
+    # It may as well have been sound, so it does not bring the round's end closer.
     while appeal.passes and appeal.stops and appeal.stops[-1] > appeal.shortest_pass_seconds:
         appeal.stops.pop()
-        failures += 1
-    appeal.failures += failures
-    appeal.round_failures += failures * bool(appeal.opening)
+        appeal.failures += 1
     appeal.is_won = not appeal.passes_lacking(state.thresholds)
 
 
@@ -182,6 +190,7 @@ def upheld(state: State, record: r.Upheld) -> None:
     # The proof stands for the rounds that fell due meanwhile.
     appeal.rounds = [due for due in appeal.rounds if due > record.at] or appeal.rounds[-1:]
     appeal.suspect = None
+    state.indexes.pending_appeals.pop(change.id, None)
     state.indexes.note_appeal(change.id, appeal)
     confirmed = [change]
     for each in confirmed:

@@ -2,6 +2,7 @@
 
 import heapq
 from collections.abc import Iterator
+from itertools import takewhile
 
 from tollgate.core.appeals.model import RUN_REASONS
 from tollgate.core.model import Change
@@ -9,11 +10,24 @@ from tollgate.core.state import State
 
 # A new leader tells the origin and the forge again of so many confirmations.
 RETOLD = 100
+OVERDUE_RUNS = 8
 
 
 def count_pending(state: State) -> int:
-    changes = map(state.changes.__getitem__, state.appeals)
-    return sum(each.confirmation == "pending" and each.reason in RUN_REASONS for each in changes)
+    won = (state.changes[id] for id in state.indexes.won_appeals)
+    return len(state.indexes.pending_appeals) + sum(
+        each.confirmation == "pending" and each.reason in RUN_REASONS for each in won
+    )
+
+
+def overdue_at(state: State, id: int) -> float:
+    """From then on, the proof of that pending verdict no longer waits for spare workers."""
+    return (state.changes[id].ended_at or 0) + OVERDUE_RUNS * state.trend.usual_run_seconds(state.thresholds)
+
+
+def overdue_verdicts(state: State, now: float) -> Iterator[int]:
+    """Oldest first."""
+    return takewhile(lambda id: overdue_at(state, id) <= now, state.indexes.pending_appeals)
 
 
 def lately_upheld(state: State) -> list[Change]:

@@ -6,11 +6,13 @@ A new leader carries on from `State.appeals`.
 
 import heapq
 import math
+from itertools import islice
 
 from tollgate.base.config import Config
 from tollgate.base.wording import JOBS_EDITED
 from tollgate.core import records as r
 from tollgate.core.appeals.model import Appeal, is_returnable
+from tollgate.core.appeals.pending import overdue_at, overdue_verdicts
 from tollgate.core.appeals.proofs import OUT_OF_TIME, PendingProof
 from tollgate.core.appeals.returns import without_return
 from tollgate.core.effects import Assemble
@@ -34,8 +36,8 @@ REST_SHARE = 0.25
 MOST_STARTS = 50
 # An edit of the jobs ends every appeal, so many a second.
 MOST_DROPS = 50
-# Once the oldest pending verdict has waited so many runs, it gets one build at a time even in a full pool.
-OVERDUE_RUNS = 8
+# The proofs of overdue verdicts get one build each even in a full pool, up to one in so many of its builds.
+OVERDUE_ONE_IN = 10
 WHY: dict[Purpose, str] = {
     "rebuild": "It builds the failed tree again, in case the verdict was wrong",
     "proof": "It builds the failed tree again, to confirm the verdict",
@@ -55,6 +57,8 @@ class Rebuilds:
                 self._live.setdefault(build.subject or build.change or 0, []).append(build)
         # By change whose verdict is pending, oldest first: when its proof may next want a build.
         self._pending: dict[int, float] = {}
+        # Those of them whose proofs do not wait for spare workers, as of this step.
+        self._overdue: list[int] = []
         # A heap of each appeal's next round with its change, and one of when its time is up.
         self._rounds: list[tuple[float, int]] = []
         self._deadlines: list[tuple[float, int]] = []
@@ -82,12 +86,15 @@ class Rebuilds:
         while self._rounds and self._rounds[0][0] <= now:
             self._opening[heapq.heappop(self._rounds)[1]] = None
         crowded_at = next(iter(self._ledger.unplaced.values()), math.inf) + UNPLACED_SECONDS
+        most_overdue = max(1, workers // self._shards // OVERDUE_ONE_IN)
+        self._overdue = [*islice(overdue_verdicts(self._state, now), most_overdue)]
         # A new leader has yet to count its workers, and no other build could use these.
         if workers:
             self._give_way(free_workers if now < crowded_at else 0)
         is_cramped = workers // self._shards < SIDE_BY_SIDE_FROM
-        if may_start and (id := self._overdue) and id not in self._live:
-            self._start_for_verdict(id, 1, is_cramped=is_cramped)
+        for id in self._overdue if may_start else ():
+            if id not in self._live and self._pending.get(id, math.inf) <= now:
+                self._start_for_verdict(id, 1, is_cramped=is_cramped)
         if may_start and self._rest_until <= now < crowded_at:
             # A pool with room for one build has no reserve.
             reserve = min(int(self._reserve * workers), max(0, workers - self._shards))
@@ -105,24 +112,9 @@ class Rebuilds:
             self._follow_news()
 
     @property
-    def _oldest_verdict_at(self) -> float:
-        return self._state.changes[next(iter(self._pending))].ended_at or 0 if self._pending else math.inf
-
-    @property
     def _lapses_at(self) -> float:
-        return self._oldest_verdict_at + self._state.thresholds.pending_seconds
-
-    @property
-    def _overdue_at(self) -> float:
-        return (
-            self._oldest_verdict_at + OVERDUE_RUNS * usual_run_seconds(self._state)
-            if self._pending
-            else math.inf
-        )
-
-    @property
-    def _overdue(self) -> int | None:
-        return next(iter(self._pending)) if self._overdue_at <= self._ledger.now else None
+        oldest = self._state.changes.get(next(iter(self._pending), 0))
+        return (oldest.ended_at or 0) + self._state.thresholds.pending_seconds if oldest else math.inf
 
     def _drop_outdated(self) -> None:
         for id in self._outdated[-MOST_DROPS:]:
@@ -137,7 +129,8 @@ class Rebuilds:
                 heapq.heappop(heap)
         rested_at = self._rest_until if self._rest_until > self._ledger.now else math.inf
         drop_at = self._drop_at if self._outdated else math.inf
-        proofs = (at for at in (self._overdue_at, *self._pending.values()) if at > self._ledger.now)
+        next_overdue = (overdue_at(self._state, id) for id in self._pending)
+        proofs = (at for at in (*next_overdue, *self._pending.values()) if at > self._ledger.now)
         moment = min(
             [
                 crowded_at,
@@ -164,9 +157,7 @@ class Rebuilds:
 
     def _follow(self, id: int) -> None:
         state, ledger, appeal = self._state, self._ledger, self._state.appeals.get(id)
-        is_pending = (
-            bool(appeal and appeal.tree and not appeal.is_won) and state.changes[id].confirmation == "pending"
-        )
+        is_pending = id in state.indexes.pending_appeals
         if appeal and appeal.rounds and id not in self._scheduled:
             self._adopt(id, appeal)
         for build in self._live.pop(id, ()):
@@ -214,7 +205,7 @@ class Rebuilds:
     def _give_way(self, free_workers: int) -> None:
         held = self._held
         if held > max(0, free_workers):
-            overdue = self._live.get(self._overdue or 0, [])[:1]
+            overdue = [each for id in self._overdue for each in self._live.get(id, [])[:1]]
             # The builds of pending verdicts are the last to go.
             builds = sorted(self._spare_builds(), key=lambda b: (b.change not in self._pending, b.id))
             builds = [each for each in builds if each not in overdue]
@@ -285,7 +276,7 @@ class Rebuilds:
                 job=appeal.job,
                 shards=appeal.shards,
                 fail_fast=True,
-                priority=0 if id == self._overdue else LAST + 1,
+                priority=0 if id in self._overdue else LAST + 1,
                 why=WHY[purpose],
                 purpose=purpose,
                 is_uncached=is_control or appeal.opening is not None,

@@ -43,17 +43,24 @@ class Proof(NamedTuple):
 
 def find(order: Order, failed: Sequence[Build]) -> Proof | None:
     """`failed` are the suspect's failures that count, with the best to cite first."""
-    for repeat in order.repeats(failed):
-        if last := order.last_control(repeat.deciding):
-            return None if any(lacking(order)) or lacking_late(order) else Proof(*repeat, last)
-    return None
+    found = in_order(order, failed)
+    return None if not found or any(lacking(order)) or lacking_late(order) else found
+
+
+def in_order(order: Order, failed: Sequence[Build]) -> Proof | None:
+    """The four steps alone."""
+    steps = ((repeat, order.last_control(repeat.deciding)) for repeat in order.repeats(failed))
+    return next((Proof(*repeat, last) for repeat, last in steps if last), None)
+
+
+def mostly_hangs(order: Order) -> bool:
+    return 2 * sum(each.reason == "timeout" for each in order.failures) > len(order.failures)
 
 
 def lacking(order: Order) -> tuple[int, int]:
     """How many more failures of a suspect that has failed, and passes without it, the full proof takes."""
     failures, least = order.failures, _least(order)
-    hangs = 2 * sum(each.reason == "timeout" for each in failures) > len(failures)
-    doubts = _doubts(order)
+    hangs, doubts = mostly_hangs(order), _doubts(order)
     to_fail = min(max(least, TIMEOUTS if hangs else FAILURES) + MORE_FAILURES * doubts, MOST_FAILURES)
     if hangs_in_turn(order):
         to_fail = TIMEOUTS_IN_TURN
@@ -63,6 +70,10 @@ def lacking(order: Order) -> tuple[int, int]:
 
 def lacking_late(order: Order, hoped_for: Sequence[Build] = ()) -> int:
     """How many more failures must begin after a control's pass, if the builds that are `hoped_for` fail."""
+    return 0 if hangs_in_turn(order) else max(0, LATE_FAILURES - late_failures(order, hoped_for))
+
+
+def late_failures(order: Order, hoped_for: Sequence[Build]) -> int:
     passed, count = order.passed_controls, 0
     for build in order.tries:
         if build in order.failures or build in hoped_for:
@@ -70,7 +81,7 @@ def lacking_late(order: Order, hoped_for: Sequence[Build] = ()) -> int:
         elif _may_soon_pass(build, passed):
             # Failures end sooner than passes, so those that began after it would be no fair sample.
             break
-    return 0 if hangs_in_turn(order) else max(0, LATE_FAILURES - count)
+    return count
 
 
 def _may_soon_pass(build: Build, controls: Sequence[Build]) -> bool:
@@ -104,14 +115,17 @@ def times_begun(builds: Sequence[Build]) -> int:
 
 def _least(order: Order) -> int:
     """How many of each side the past calls for."""
-    state = order.state
     if order.passed_controls and untried_machine(order):
         return UNSTEADY
-    causes = [each.failure.cause for each in order.failures if each.failure]
-    # A build may name several tests, and the steadiest of those that nearly all name is the best evidence.
-    named = common_signs(order.failures) - {HUNG}
-    share = min(_share_of_flakes(state, each) for each in named or [max(causes, key=causes.count)])
+    share = share_of_flakes(order)
     return min(math.ceil(math.log(BY_CHANCE, share)), UNSTEADY) if share else 0
+
+
+def share_of_flakes(order: Order) -> float:
+    """How often good trees fail as this one has. Of the tests that most builds name, the steadiest counts."""
+    causes = [each.failure.cause for each in order.failures if each.failure]
+    named = common_signs(order.failures) - {HUNG}
+    return min(_share_of_flakes(order.state, each) for each in named or [max(causes, key=causes.count)])
 
 
 def _share_of_flakes(state: State, cause: str) -> float:

@@ -80,6 +80,11 @@ class ShortRule:
         ended = (each for each in order.controls if not each.excused or each.ended_index > since)
         return bool(alike(ended, failures, flaky) or shows_alike(order.controls, failures, flaky))
 
+    @property
+    def sees_trouble(self) -> bool:
+        """Of a suspect that has failed. What other suspects' controls show may yet be outweighed."""
+        return self.is_vetoed or self._others_fail()
+
     def grounds(self) -> Grounds | None:
         """None unless the rule is met."""
         failures = self._failures
@@ -89,7 +94,7 @@ class ShortRule:
         machines = {each.seat(each.failure.shard).machine for each in failures if each.failure}
         if max(starts) - min(starts) < SPREAD * self._run or len(machines) < MACHINES:
             return None
-        if self._awaited() or self.is_vetoed or self._others_fail():
+        if self._awaited() or self.sees_trouble:
             return None
         if outages.may_explain(self._state, failures):
             return None

@@ -53,7 +53,18 @@ def alike(others: Iterable[Build], failures: Sequence[Build], flaky: Container[s
     if names := common_signs(failures, flaky) - {HUNG}:
         return [each for each in failed if not (each.named_at and names.isdisjoint(each.named_at))]
     has_only_hung = 2 * sum(not each.failed_index for each in failures) > len(failures)
-    return [each for each in failed if each.silent_index or not (has_only_hung and each.named_at)]
+    if has_only_hung:
+        return [each for each in failed if each.silent_index or not each.named_at]
+    # A job that stops at the first of a defect's several tests names one or another of them.
+    named = Counter(test for each in failures for test in each.named_at)
+    recurring = {test for test, count in named.items() if count > 1}
+    are_known = 2 * sum(not recurring.isdisjoint(each.named_at) for each in failures) > len(failures)
+
+    def has_another_cause(build: Build) -> bool:
+        is_explained = are_known or all(test in flaky for test in build.named_at)
+        return bool(named and build.named_at) and recurring.isdisjoint(build.named_at) and is_explained
+
+    return [each for each in failed if not has_another_cause(each)]
 
 
 class Tally(NamedTuple):

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from tollgate.core.model import Build
-from tollgate.core.verdicts import controls, proof
+from tollgate.core.verdicts import controls, proof, steps_first
 from tollgate.core.verdicts.order import Order, begins_after
 from tollgate.core.verdicts.tally import unstuck
 
@@ -52,6 +52,10 @@ class Trial:
         self._live = unstuck(order.tries, order.own)
         self._controls = order.controls
 
+    @property
+    def has_failed_again(self) -> bool:
+        return len(self._order.failures) >= PROMPT_TRIES
+
     def needs(
         self, *, in_a_hurry: bool, has_copies: bool = False, has_room: bool = False, is_cramped: bool = False
     ) -> Needs:
@@ -68,12 +72,21 @@ class Trial:
         needs = needs._replace(builds=max(needs.builds, self._late_builds()))
         if control and is_cramped and proof.hangs_in_turn(order) and any(proof.lacking(order)):
             return self._next_turn()
-        is_likely = control or (
-            in_a_hurry and len(order.failures) >= PROMPT_TRIES and not self._is_in_doubt()
-        )
+        is_likely = control or (in_a_hurry and self.has_failed_again and not self._is_in_doubt())
         run = control.seconds if control else state.trend.median_run_seconds
         gap = CLOSE_GAP if has_copies else ROUND_GAP
         return self._with_round(needs, gap * run, SPARES * (in_a_hurry and has_room)) if is_likely else needs
+
+    def needs_for_four_steps(self, *, is_cramped: bool) -> Needs:
+        """For a verdict that comes before the full proof's counts. See `steps_first`."""
+        order = self._order
+        between = [each for each in self._controls if order.failure_before(each)]
+        passed = [each for each in between if each.state == "passed"]
+        control = min(passed, key=lambda each: each.ended_index, default=None)
+        if not control or (is_cramped and proof.hangs_in_turn(order)):
+            return self.needs(in_a_hurry=False, is_cramped=is_cramped)
+        needs = self._after(control, has_copies=False)
+        return needs._replace(builds=max(needs.builds, steps_first.lacking(order, self._live)))
 
     def _late_builds(self) -> int:
         """The rounds that are left would begin late enough too."""

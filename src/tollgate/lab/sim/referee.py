@@ -609,6 +609,14 @@ class Referee:
         self._check_order(evidence, build, record)
         if not record["is_pending"]:
             self._check_counts(evidence)
+            return
+        what = f"change {build.path.last} fails early"
+        passed = min(each.ended for each in evidence.controls if each.state == "passed")
+        late = [each for each in evidence.tries if each.has_failed and each.started > passed]
+        promise(3, len(late) > 1, f"{what}, though an outage and a flake may explain that")
+        own = (each for each in evidence.tries if each.candidate == build.candidate)
+        promise(3, all(each.state != "passed" for each in own), f"{what}, though its tree has passed")
+        promise(3, self.queue[-1] != build.path.last, f"{what}, though nobody waits for it")
 
     def _check_order(self, evidence: Pending, build: Attempt, record: Json) -> None:
         change = evidence.deciding.path.last
