@@ -7,6 +7,7 @@ import pytest
 
 from tests.stories.timed import HUNG_AT, LARGE, RUN, SHARDS, TimedStory
 from tollgate.core.model import Symptom
+from tollgate.policy.registry import POLICIES
 
 POOLS = {"one build": SHARDS, "eight builds": 8 * SHARDS, "large": LARGE}
 
@@ -81,9 +82,9 @@ def test_a_good_change_lands(kind, setting, pool):
         gate.the_end()
 
 
-def with_another_behind(kind, outage, *, is_suspected=False, **settings):
+def with_another_behind(kind, outage, policy="scouted", *, is_suspected=False, **settings):
     """Returns whether A was failed for a while. Nobody acts, and it has no pull request."""
-    gate = Outage("scouted", selective=kind.selective, **settings)
+    gate = Outage(policy, selective=kind.selective, **settings)
     gate.kind, gate.is_down_at = kind, lambda age: outage.start <= age < outage.stop
     gate.fails_otherwise = lambda build: is_suspected and build.attempt <= 2 and build.change == gate.ids["A"]
     gate.approve("A", "C")
@@ -105,8 +106,8 @@ def test_so_it_does_in_the_worst_case_for_the_short_rule(confirm_first):
     """It is suspected for another reason, and an outage ends before any control has reached the test."""
     kind = Kind(reached_at=(30, 90), then="goes on")
     has_failed = [
-        with_another_behind(kind, range(at, at + 56), is_suspected=True, confirm_first=confirm_first)
-        for at in range(20, 44, 2)
+        with_another_behind(kind, range(at, at + 56), policy, is_suspected=True, confirm_first=confirm_first)
+        for at, policy in product(range(20, 44, 4), POLICIES)
     ]
     assert any(has_failed) != confirm_first
 
