@@ -33,7 +33,7 @@ def test_it_can_be_withdrawn_while_it_might_return_and_then_shows_its_overturn(g
 
 def test_a_pending_verdict_says_so_until_it_is_confirmed(github_team, tmp_path, page):
     team, job = github_team, EarlyJob(tmp_path)
-    failed = fails(fails_early(team, job, "broken"))
+    (failed,) = fails_early(team, job, "broken").changes()
     page.goto(f"{team.api.urls[0]}/#/?token={team.api.token}")
     expect(page.locator(".side")).to_contain_text("not yet confirmed")
     page.get_by_role("link", name="Report").click()

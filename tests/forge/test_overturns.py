@@ -25,7 +25,13 @@ def start(team, outage, *options, **settings):
 
 
 def fails(pull):
-    return until(lambda: next((each for each in pull.changes() if each["state"] == "failed"), None))
+    """Returns the change once its verdict has had the full proof."""
+
+    def proven():
+        failed = (each for each in pull.changes() if each["state"] == "failed")
+        return next((each for each in failed if not each["awaits_proof"]), None)
+
+    return until(proven)
 
 
 def now(team, change):

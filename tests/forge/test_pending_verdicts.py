@@ -4,7 +4,6 @@ import pytest
 
 from tests.cluster.early import LARGE_POOL, EarlyJob
 from tests.cluster.harness import until
-from tests.forge.test_overturns import fails
 
 
 def fails_early(team, job, name, *options):
@@ -29,7 +28,7 @@ def fails_early(team, job, name, *options):
 def test_it_is_told_of_both_though_the_leader_dies_between_them(new_team, tmp_path, name):
     team, job = new_team, EarlyJob(tmp_path)
     pull = fails_early(team, job, name, "--coordinators", 3, "--store", "etcd")
-    failed = fails(pull)
+    (failed,) = pull.changes()
     team.gate.kill(team.api.status()["leader"])
     if name == "good.db":
         job.outage.unlink()
@@ -49,7 +48,7 @@ def test_it_is_told_of_both_though_the_leader_dies_between_them(new_team, tmp_pa
 def test_a_head_that_has_been_replaced_is_told_too_and_does_not_return(github_team, tmp_path):
     team, job = github_team, EarlyJob(tmp_path)
     pull = fails_early(team, job, "good.db")
-    failed = fails(pull)
+    (failed,) = pull.changes()
     pull.push({"another": "version\n"})
     job.outage.unlink()
     job.release_proofs()
