@@ -415,7 +415,10 @@ class Oidc(Section, frozen=True, kw_only=True):
 
 class Webhook(Section, frozen=True, kw_only=True):
     url: Link
-    events: Annotated[tuple[WebhookEvent, ...], Meta(min_length=1)] = get_args(WebhookEvent)
+    # A confirmation changes nothing, and would be a second notice of nearly every failure.
+    events: Annotated[tuple[WebhookEvent, ...], Meta(min_length=1)] = tuple(
+        each for each in get_args(WebhookEvent) if each != "confirmed"
+    )
     format: Literal["plain", "slack"] = "plain"
 
     @property
