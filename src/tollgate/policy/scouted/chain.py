@@ -7,14 +7,11 @@ from itertools import takewhile
 from tollgate.core.model import Build, Candidate
 from tollgate.policy.scouted.line import Entry
 from tollgate.policy.scouted.round import Round
-from tollgate.policy.scouted.window import SPARE_PLACES
 
 # A build that began this share of a run earlier will carry a change before its own could pass.
 HEAD_START = 0.12
 # Copies get at most this share of the pool.
 COPIES_SHARE = 0.5
-# In places for each build that the pool can run.
-LONG_QUEUE = 0.6
 # So many builds of one tree that can no longer pass are replaced while they run.
 SPOILT_COPIES = 4
 CONTROL_COPIES, SUSPECT_COPIES = 3, 2
@@ -152,7 +149,7 @@ class Chain:
     def _passes_to_come(self, behind: Entry, enough: int) -> int:
         """Those of this change and later ones, from builds that run now or that this round will start."""
         planner, count, unbuilt = self._planner, 0, 0
-        has_own_builds = self._tuning.own_builds and planner.room > self._tuning.reserve[1] * planner.capacity
+        has_own_builds = not self._round.is_thin and planner.room > 3 * self.reserve
         for entry in self._line.queued(behind.column, self._ready[-1].column + 1):
             if count >= enough or not (candidate := self._line.laid(entry)):
                 break
@@ -205,9 +202,8 @@ class Chain:
 
     def build_the_rest(self, likely: float) -> Iterator[int]:
         """A build of its own for each change whose prefix is this likely, unless the pool is short."""
-        planner, tuning = self._planner, self._tuning
-        is_long = len(self._state.queue) > LONG_QUEUE * planner.capacity + SPARE_PLACES
-        self._least_room = int(tuning.reserve[is_long] * planner.capacity)
+        planner = self._planner
+        self._least_room = self.reserve
         if self._round.is_thin or planner.room <= self._least_room:
             return
         wanting: list[Entry] = []
@@ -231,4 +227,4 @@ class Chain:
     @property
     def reserve(self) -> int:
         """The room that builds which can wait leave free."""
-        return int(self._tuning.reserve[0] * self._planner.capacity)
+        return int(self._tuning.reserve * self._planner.capacity)

@@ -40,7 +40,7 @@ def build_futures(round: Round) -> Iterator[int]:
         futures = [
             each for each in futures if not (each.tip.void or each.tip.broken or _is_past(round, each))
         ]
-        if not futures or planner.room <= round.tuning.reserve[0] * planner.capacity:
+        if not futures or planner.room <= round.tuning.reserve * planner.capacity:
             return
         futures = [after for each in futures for after in _step(round, each, entry, may_fork=entry in forks)]
         yield len(futures) * (WORK_OF_A_SUSPECT if entry.chance > round.tuning.cancel_below else 4)

@@ -275,4 +275,4 @@ class Scouted:
         yield from self._looks.send(round, FIRST)
         yield from chain.build_needed(0, chain.reserve)
         yield from build_futures(round)
-        yield from chain.build_the_rest(tuning.build_at[0])
+        yield from chain.build_the_rest(tuning.own_build_at)

@@ -35,11 +35,12 @@ class Round:
     @cached_property
     def is_thin(self) -> bool:
         """Whether to build only what landing needs. A busy pool must keep room for proofs and restarts."""
-        lately = self.line.approved_since(self.planner.now - self.job.run / 2)
-        return (
-            not self.tuning.own_builds
-            or 2 * lately > self.tuning.thin_from * self.planner.capacity + FEW_CHANGES
+        line, tuning = self.line, self.tuning
+        # A change waits up to about two runs, so a longer queue is as heavy a load.
+        in_a_run = max(
+            2 * line.approved_since(self.planner.now - self.job.run / 2), (line.end - line.head) / 2
         )
+        return not tuning.own_builds or in_a_run > tuning.thin_from * self.planner.capacity + FEW_CHANGES
 
     @cached_property
     def survey_masks(self) -> float:

@@ -47,7 +47,9 @@ class Tuning:
     # A build is cancelled once it rests on an outcome that is less likely than this.
     cancel_below: float = 0.1
     # The chain is built on a prefix that is this likely: with workers to spare, and without.
-    build_at: tuple[float, float] = (0.3, 0.5)
+    build_at: tuple[float, float] = (0.2, 0.5)
+    # For a build that a later one could stand in for.
+    own_build_at: float = 0.3
     # With workers to spare, for a change that has waited a run.
     build_late_at: float = 0.05
     # Other futures are built too, if they are this likely and a probe would end after a wait of so many runs.
@@ -60,5 +62,5 @@ class Tuning:
     # A build that nothing can carry is copied until it is expected to hold up fewer changes than this.
     held_up: float = 0.25
     most_copies: int = 4
-    # The share of the pool that builds which can wait leave free, in a short queue and in a long one.
-    reserve: tuple[float, float] = (0.12, 0.35)
+    # The share of the pool that builds which can wait leave free.
+    reserve: float = 0.12
