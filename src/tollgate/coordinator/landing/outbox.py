@@ -145,7 +145,9 @@ class Outbox:
     async def note_taken(self) -> None:
         """The origin may have taken endings in a push whose answer is not on record, or after a backup."""
         state = self._state
-        endings = await self._origin.read_endings(min(state.unsaved)) if state.unsaved else ()
+        if not state.unsaved:
+            return
+        endings = await self._origin.endings_since(state.last_endings, min(state.unsaved))
         told = {(each.change.id, each.change.commit, each.change.state) for each in endings}
         unsaved = await self._archive.changes(sorted(state.unsaved))
         self.were_in_push(

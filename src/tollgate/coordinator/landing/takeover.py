@@ -277,7 +277,7 @@ class Takeover:
 
     async def _compare(self) -> None:
         origin = self._origin
-        pins, fence = await origin.read_pins(), await origin.read_fence()
+        pins, fence = await origin.read_pins(), await origin.last_fence()
         self._refuse_for(await self._lineage.other_branch(fence))
         if not await origin.has_fence() and await self._format_1.move_refs(
             restored=await self._comparison.is_restored(),

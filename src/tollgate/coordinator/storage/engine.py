@@ -38,6 +38,8 @@ RETRY_SECONDS = 0.2
 # Planning rests for a multiple of the time that it took, so that it can't starve merges and requests.
 REST_FACTOR = 4
 LONGEST_REST_SECONDS = 0.2
+# Less at first, since a new policy must read every build before it can plan one.
+FIRST_SECONDS, FIRST_REST_FACTOR = 5.0, 0.5
 EFFECTS_AT_ONCE = 100
 # While a pause has times, the clock is read this often, since it may be set at any moment.
 CLOCK_SECONDS = 1.0
@@ -75,7 +77,7 @@ class Engine:
         self._timer: asyncio.TimerHandle | None = None
         self._closed = False
         self._least_append = PIECE_BYTES
-        self._rest_until = 0.0
+        self._rest_until, self._began = 0.0, time.monotonic()
         self._woken = False
         self._wake()
 
@@ -123,7 +125,8 @@ class Engine:
         self._wake_in(None if wake_at is None else wake_at - now)
         cost = time.monotonic() - began
         self.slowest_step_seconds = max(self.slowest_step_seconds, cost)
-        self._rest_until = began + cost + min(REST_FACTOR * cost, LONGEST_REST_SECONDS)
+        factor = REST_FACTOR if began > self._began + FIRST_SECONDS else FIRST_REST_FACTOR
+        self._rest_until = began + cost + min(factor * cost, LONGEST_REST_SECONDS)
 
     def _wake_in(self, seconds: float | None) -> None:
         if self._timer:

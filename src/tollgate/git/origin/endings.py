@@ -26,10 +26,13 @@ def write_endings(objects: Objects, parent: str | None, endings: Sequence[Ending
     return objects.write_commit(None, [parent] if parent else [], message)
 
 
-async def read_endings(git: Run, newest: str, lowest_id: int) -> list[Ending]:
-    """In order of id. A change whose ending was written twice has the later one."""
+async def read_endings(git: Run, newest: str, lowest_id: int, after: str = "") -> list[Ending]:
+    """In order of id. A change whose ending was written twice has the later one.
+
+    It leaves out the commit `after` and those before it, if the mirror has that.
+    """
     endings: dict[int, Ending] = {}
-    async for body in _bodies(git, newest, lowest_id):
+    async for body in _bodies(git, newest, lowest_id, after):
         endings |= {ending.change.id: ending for ending in decode_endings(body)}
     return [endings[id] for id in sorted(endings) if id >= lowest_id]
 
@@ -49,9 +52,10 @@ async def ended_ids(git: Run, newest: str | None) -> set[int]:
     return {each.change.id async for body in _bodies(git, newest, 1) for each in decoder.decode(body)}
 
 
-async def _bodies(git: Run, newest: str, lowest_id: int) -> AsyncIterator[bytes]:
+async def _bodies(git: Run, newest: str, lowest_id: int, after: str = "") -> AsyncIterator[bytes]:
     """Oldest first. The chain is never cut, so the event loop gets a turn after each."""
-    subjects = (await git("log", "--reverse", "--format=%H %s", newest, "--")).splitlines()
+    known = ("--ignore-missing", f"^{after}") if after else ()
+    subjects = (await git("log", "--reverse", "--format=%H %s", newest, *known, "--")).splitlines()
     for first in range(0, len(subjects), COMMITS_AT_ONCE):
         page = subjects[first : first + COMMITS_AT_ONCE]
         wanted = b"".join(line[:40] + b"\n" for line in page if int(line.rpartition(b" ")[2]) >= lowest_id)

@@ -303,6 +303,11 @@ class Origin:
         newest = (await self.read_fence()).endings
         return await read_endings(self._mirror.git, newest, lowest_id) if newest else []
 
+    async def endings_since(self, known: str, lowest_id: int) -> list[Ending]:
+        """As of the last read or push. Its cost does not grow with the endings up to the commit `known`."""
+        newest = (await self.last_fence()).endings
+        return await read_endings(self._mirror.git, newest, lowest_id, known) if newest else []
+
     async def landed_since(self, base: str | None, main: Main) -> list[LandingCommit]:
         return (await landings_since(self._mirror, self._owner().gate, base, main.commit)).own
 
