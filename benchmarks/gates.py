@@ -2,15 +2,17 @@
 
 `day` plays very uneven traffic: main has most of it, and the rest falls off with the square of a gate's rank.
 Each gate has its own repository and audit. With --alone, main is the only gate, and has the same total load.
-`idle` counts what gates cost that have nothing to do.
+`crowd` gives the largest gates more than the pool can take, and meanwhile one change to each of the others.
+`idle` counts what gates cost that have nothing to do. It then kills some leaders, and a whole coordinator.
 """
 
 import asyncio
 import contextlib
 import dataclasses
 import signal
+import statistics
 import time
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 
 import click
@@ -24,18 +26,25 @@ from tollgate.cli.bench import run_to_end
 from tollgate.cli.output import print_json
 from tollgate.lab.bench import driver
 from tollgate.lab.bench.clock import Clock
+from tollgate.lab.bench.fake_job import write_script
 from tollgate.lab.bench.figures import Result, Spread
 from tollgate.lab.bench.repository import Repository
 from tollgate.lab.bench.run import Run, Target, Watcher, fake_job, work_folder
 from tollgate.lab.workloads.tidy import Recipe
-from tollgate.lab.workloads.workload import HOUR, MINUTE, Workload
+from tollgate.lab.workloads.workload import HOUR, MINUTE, Approve, Header, Workload
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
 from tollgate.local.processes import with_descendants
+from tollgate.store import layout
+from tollgate.store.connect import open_backend
+from tollgate.store.prefixed import prefix_of
 
 MAINS_PART = 0.8
 MACHINES = 20
-SETTLE_SECONDS = 12.0
+SETTLE_SECONDS, PATIENCE_SECONDS = 60.0, 300.0
+GATES_KILLED = 7
+CROWD_POLL_SECONDS = 5.0
+ROLES = ("coordinator", "store", "cell")
 # Sixteen drivers at the usual pace would be most of the load.
 driver.POLL_SECONDS = 1.0
 
@@ -198,39 +207,146 @@ def day(gates, alone, rate, hours, workers, share, speed, seed, faults, out) -> 
     raise SystemExit(bool(figures["breaches"] or figures["unfinished"]))
 
 
-@main.command()
-@click.option("--gates", default=16)
-@click.option("--workers", default=3000)
-@click.option("--seconds", default=30.0)
-def idle(gates, workers, seconds) -> None:
-    async def measure(folder: Path, count: int) -> dict[str, float]:
-        async with installation(folder, workloads(count, 1, 0.01, workers, 1), 1) as (cluster, _):
-            await asyncio.sleep(SETTLE_SECONDS)
-            began, before = (
-                time.monotonic(),
-                {role: processor_seconds(cluster, role) for role in ("coordinator", "store", "cell")},
-            )
-            await asyncio.sleep(seconds)
-            used = {
-                f"{role}_cores": (processor_seconds(cluster, role) - before[role])
-                / (time.monotonic() - began)
-                for role in before
-            }
-            return used | {"coordinator_mib": mebibytes(cluster)}
+async def cores_used(cluster: LocalCluster, seconds: float) -> dict[str, float]:
+    began, before = time.monotonic(), {role: processor_seconds(cluster, role) for role in ROLES}
+    await asyncio.sleep(seconds)
+    used = {role: processor_seconds(cluster, role) - before[role] for role in ROLES}
+    return {f"{role}_cores": round(used[role] / (time.monotonic() - began), 3) for role in ROLES}
 
-    costs = []
-    for count in (2, gates):
-        with work_folder(None) as folder:
-            costs.append(run_to_end(measure(folder, count)))
-    few, many = costs
-    each = {key: (many[key] - few[key]) / (gates - 2) for key in many}
+
+async def leaders_of(cluster: LocalCluster, gates: Sequence[str]) -> dict[str, str | None]:
+    """From the store, which wakes no gate."""
+    backend = await open_backend(cluster.config)
+    found = [(await backend.get([prefix_of(gate) + layout.TERM]))[0] for gate in gates]
+    await backend.close()
+    rows = (layout.decode(row, type=layout.TermRow).term if row else None for row in found)
+    return {gate: term and f"{term.name} {term.epoch}" for gate, term in zip(gates, rows, strict=True)}
+
+
+async def seconds_to_replace(
+    cluster: LocalCluster, gates: Sequence[str], kill: Callable[[], object]
+) -> float:
+    """Until each of these has another leader, and the last of them has answered."""
+    left = await leaders_of(cluster, gates)
+    kill()
+    began, last = time.monotonic(), gates[0]
+    async with asyncio.timeout(PATIENCE_SECONDS):
+        while left:
+            await asyncio.sleep(0.05 + len(left) / 200)
+            last, now = next(iter(left)), await leaders_of(cluster, [*left])
+            left = {gate: term for gate, term in left.items() if now[gate] == term}
+    async with cluster.client(patience=PATIENCE_SECONDS, gate=last) as client:
+        await client.get("/v1/changes")
+    return round(time.monotonic() - began, 2)
+
+
+async def fail_over(cluster: LocalCluster, gates: Sequence[str]) -> dict[str, object]:
+    leaders = {gate: (term or "").split()[0] for gate, term in (await leaders_of(cluster, gates)).items()}
+    one = [
+        await seconds_to_replace(
+            cluster, [gate], cluster.gate_process(cluster.node(leaders[gate]), gate).kill
+        )
+        for gate in gates[1 : 1 + GATES_KILLED]
+    ]
+    terms = await leaders_of(cluster, gates)
+    name = statistics.mode((term or "").split()[0] for term in terms.values())
+    led = [gate for gate, term in terms.items() if (term or "").split()[0] == name]
+    every = await seconds_to_replace(cluster, led, lambda: cluster.send([cluster.node(name)], signal.SIGKILL))
+    return {"one_gate_seconds": sorted(one), "coordinator_gates": len(led), "coordinator_seconds": every}
+
+
+@main.command()
+@click.option("--gates", default=200)
+@click.option("--workers", default=3000)
+@click.option("--seconds", default=60.0)
+@click.option("--out", type=click.Path(path_type=Path), help="Keep the logs here.")
+def idle(gates, workers, seconds, out) -> None:
+    async def measure(folder: Path) -> dict[str, object]:
+        began, loads = time.monotonic(), workloads(gates, 1, 0.01, workers, 1)
+        async with installation(folder, loads, 1) as (cluster, _):
+            figures: dict[str, object] = {"gates": gates, "start_seconds": round(time.monotonic() - began)}
+            await asyncio.sleep(SETTLE_SECONDS)
+            before, cores = await leaders_of(cluster, [*loads]), await cores_used(cluster, seconds)
+            after = await leaders_of(cluster, [*loads])
+            figures |= cores | {"cores": round(sum(cores.values()), 2), "mib": round(mebibytes(cluster))}
+            figures["steady_leaders"] = sum(
+                bool(term) and term == after[gate] for gate, term in before.items()
+            )
+            return figures | await fail_over(cluster, [*loads])
+
+    with work_folder(out) as folder:
+        print_json(run_to_end(measure(folder)))
+
+
+def backlog(name: str, changes: int, workers: int) -> Workload:
+    header = Header(workload=name, workers=workers, flake_rate=0, run_spread=0.1, components=changes, files=1)
+    return Workload(header, tuple(Approve(at=0, id=f"c{n}", edits=((n, 0, 0),)) for n in range(changes)))
+
+
+async def serve(cluster: LocalCluster, gate: str, commits: Iterable[str], delay: float) -> list[dict]:
+    """Approves them, and returns the gate's events once all have ended."""
+    await asyncio.sleep(delay)
+    async with cluster.client(patience=PATIENCE_SECONDS, gate=gate) as client:
+        await asyncio.gather(
+            *(client.call("POST", "/v1/changes", {"commit": each, "key": each}) for each in commits)
+        )
+        while (await client.get("/v1/status"))["queued"]:
+            await asyncio.sleep(CROWD_POLL_SECONDS)
+        events, page = [], {"next": 0}
+        while (page := await client.get("/v1/events", after=page["next"], limit=5000))["events"]:
+            events += page["events"]
+        return events
+
+
+@main.command()
+@click.option("--gates", default=200)
+@click.option("--workers", default=400)
+@click.option("--changes", default=3000, help="Main's. A gate of rank R has 1/R^2 of that, and at least one.")
+@click.option("--seconds", default=120.0, help="In which the small gates get theirs.")
+@click.option("--speed", default=70.0)
+@click.option("--out", type=click.Path(path_type=Path), help="Keep the logs here.")
+def crowd(gates, workers, changes, seconds, speed, out) -> None:
+    names = [DEFAULT_GATE, *(f"gate-{rank}" for rank in range(2, gates + 1))]
+    loads = {name: backlog(name, max(1, changes // rank**2), workers) for rank, name in enumerate(names, 1)}
+    small, run = (
+        [name for name in names if len(loads[name].approvals) == 1],
+        loads[DEFAULT_GATE].header.run_seconds / speed,
+    )
+
+    async def play(folder: Path) -> dict[str, list[dict]]:
+        async with installation(folder, loads, speed) as (cluster, authors):
+            for name, workload in loads.items():
+                (folder / name / "script.json").write_bytes(write_script(workload, speed, time.time()))
+            await asyncio.sleep(SETTLE_SECONDS)
+            delays = {name: run / 2 + seconds * place / len(small) for place, name in enumerate(small)}
+            played = (
+                serve(cluster, name, authors[name].commits.values(), delays.get(name, 0)) for name in names
+            )
+            async with asyncio.timeout(6 * PATIENCE_SECONDS):
+                return dict(zip(names, await asyncio.gather(*played), strict=True))
+
+    with work_folder(out) as folder:
+        events = run_to_end(play(folder))
+
+    def times(gate: str, kind: str) -> list[float]:
+        return [each["at"] for each in events[gate] if each["type"] == kind]
+
+    every = [each for name in names for each in events[name]]
     figures = {
-        "2 gates": few,
-        f"{gates} gates": many,
-        "each": each,
-        "200, scaled": {key: few[key] + 198 * each[key] for key in few},
+        "gates_that_merged": sum(bool(times(name, "landed")) for name in names),
+        "failed": sum(each["type"] == "rejected" for each in every),
+        "first_start_seconds": Spread.of([times(n, "started")[0] - times(n, "approved")[0] for n in names]),
+        "small_gates_wait_in_runs": Spread.of(
+            [(times(name, "landed")[0] - times(name, "approved")[0]) / run for name in small]
+        ),
+        "small_gates_served_beside_mains_backlog": sum(
+            times(name, "started")[0] < times(DEFAULT_GATE, "started")[-1] for name in small
+        ),
+        "small_gates": len(small),
+        "builds_given_up": sum("another gate needs" in each.get("note", "") for each in every),
+        "elections": sum(each["type"] == "elected" for each in every),
     }
-    print_json({name: {key: round(value, 3) for key, value in row.items()} for name, row in figures.items()})
+    print_json(figures)
 
 
 if __name__ == "__main__":

@@ -124,6 +124,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [placement](placement.md): Who places builds
 - [negotiation](negotiation.md): Workers of several releases in one pool
 - [machine-link](machine-link.md): One link for each machine, and what a large pool costs
+- [idle-gates](idle-gates.md): Two hundred gates, and what they cost while they have nothing to do
 - [several-gates](several-gates.md): Many branches and repositories on one pool
 - [labels](labels.md): Jobs that need a kind of machine
 - [machine-health](machine-health.md): Telling a bad machine from a bad day

@@ -33,7 +33,7 @@ LAYERS = {
     "ci": "core runtime api git pool forge",
     "dashboard": "",
     "coordinator": "core policy runtime api store git migrate packs protocol pool forge ci dashboard",
-    "installation": "runtime api forge coordinator dashboard",
+    "installation": "runtime store api protocol forge coordinator dashboard",
     "audit": "runtime api",
     "local": "runtime api store git worker forge ci",
     "lab": "core policy runtime api packs protocol pool worker audit local",

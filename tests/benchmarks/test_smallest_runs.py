@@ -269,7 +269,17 @@ def test_gates():
         )
     )
     assert len(figures["changes"]) == 3 and figures["shards_checked"] > 0
-    assert "each" in run("gates", "idle", "--gates=3", "--workers=4", "--seconds=0.1", SETTLE_SECONDS=0)
+    idle = run("gates", "idle", "--gates=3", "--workers=4", "--seconds=0.1", SETTLE_SECONDS=0, GATES_KILLED=1)
+    sizes = ("--gates=3", "--workers=8", "--changes=8", "--seconds=0", "--speed=2000")
+    crowd = run("gates", "crowd", *sizes, SETTLE_SECONDS=0, CROWD_POLL_SECONDS=0.2)
+    assert json.loads(crowd)["gates_that_merged"] == 3
+    assert len(json.loads(idle)["one_gate_seconds"]) == 1
+
+
+def test_failover():
+    sizes = ("--queued=300", "--workers=4", "--speed=600", "--kills=1")
+    *_, last = run("benchmarks.failover", *sizes, SETTLE_SECONDS=1).splitlines()
+    assert json.loads(last)["first_merge"] > 0
 
 
 def test_fleet():

@@ -117,6 +117,22 @@ def reload(gate, old, new):
     gate.cluster.send(gate.cluster.nodes("coordinator"), signal.SIGHUP)
 
 
+def test_an_idle_gate_on_etcd_outlasts_its_batcher_and_its_leader(gate):
+    gate.up("--store", "etcd", "--coordinators", 3, settings=RELEASE)
+    release = api_of(gate, "rel")
+    leader = gate.cluster.node(until(lambda: release.status()["leader"]))
+    keeper = gate.cluster.gate_process(leader, "rel").parent()
+    gates = {gate.cluster.gate_process(leader, name) for name in ("default", "rel")}
+    [batcher] = set(keeper.children()) - gates
+    batcher.kill()
+    until(lambda: set(keeper.children()) - gates - {batcher})
+    assert release.endings(release.approve(gate.project.branch("first"))) == ["merged"]
+    assert release.status()["epoch"] == 1
+    gate.cluster.gate_process(leader, "rel").kill()
+    assert release.endings(release.approve(gate.project.branch("second"))) == ["merged"]
+    audit(gate, "rel")
+
+
 def test_a_job_that_was_written_for_another_branch_sees_the_change(gate):
     gate.project.git("push", "origin", "HEAD:refs/heads/trunk")
     bases = ("origin/main", "origin/trunk", "trunk", "origin/release")

@@ -3,6 +3,7 @@
 from tests.mutations.mutation import Mutation
 
 FAIRNESS = "tests/pool/test_fairness.py"
+BATCHING = "tests/store/test_batching.py"
 QUARTERS = "tests/worker/test_quarters.py"
 
 # For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
@@ -18,6 +19,16 @@ LISTED = {
         ("a gate stays within its part", "return held - self._outside >= self._part and", "return False and"),
         ("a gate leaves room for those ahead", "(need := claim.need) and", "(need := None) and"),
         ("a build that is not owed comes last", "(not need.is_owed, need.since", "(False, need.since"),
+    ),
+    "store/batching.py": (
+        BATCHING,
+        ("each write of a batch has its own outcome", "is_done=is_done", "is_done=True"),
+        ("a batch puts no key twice", " and keys.isdisjoint(own)", ""),
+    ),
+    "store/fenced.py": (
+        BATCHING,
+        ("a saved drain is announced", "await announce_drains(self._backend)", "pass"),
+        ("drains are read again once announced", "if serial == self._drains[0] else", "if True else"),
     ),
     "store/prefixed.py": (
         "tests/store/test_shared.py",

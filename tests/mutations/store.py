@@ -10,8 +10,8 @@ LISTED = {
         ("a write needs the same store", "*same_store, *write.expect", "*write.expect"),
         (
             "a refused write is reported",
-            "if not await self._commit(term, write):",
-            "if await self._commit(term, write) is None:",
+            "if not await self._commit(term, write, backend):",
+            "if await self._commit(term, write, backend) is None:",
         ),
         ("a live lease stops a campaign", "if live:\n", "if False:\n"),
         ("a campaign needs the term as it was", "expect=list(rows.items())", "expect=[]"),

@@ -1,6 +1,5 @@
 """The coordinator process."""
 
-import asyncio
 import contextlib
 import gc
 import itertools
@@ -28,7 +27,9 @@ from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.archive_ref import ArchiveRef
 from tollgate.runtime.disk_watch import DiskWatch
+from tollgate.runtime.idleness import Idleness, rest
 from tollgate.runtime.net import client_session, gate_in, serve, serve_locally
+from tollgate.runtime.places import Places
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import WEBHOOK_SECRET, Tokens
 from tollgate.store.connect import open_store
@@ -49,8 +50,11 @@ async def run_coordinator(
     folder: Path,
     socket_file: str | None = None,
     gates_on_workers: Callable[[], list[str]] = list,
+    batcher: str | None = None,
+    shared_folder: Path | None = None,
 ) -> None:
     """One of several gates listens on a `socket_file`, behind `installation/front.py`."""
+    await (places := Places(shared_folder)).enter()
     # The policy's arrays are small, so more threads would only spin.
     threadpool_limits(1)
     if config.undeclared:
@@ -64,14 +68,16 @@ async def run_coordinator(
         mirror = Mirror(folder / "mirror", config.repo, git_credentials(config))
         moved = MovedRows(ArchiveRef(folder / "archive.git", mirror))
         stack.push_async_callback(moved.close)
-        store = await open_store(config, moved.read)
+        store = await open_store(config, moved.read, batcher)
         stack.push_async_callback(store.close)
         merger = Merger(mirror)
         disk = DiskWatch(folder)
         context = CoordinatorContext(
             config, folder, tokens, session, store, mirror, merger, Metrics(), disk, moved, gates_on_workers
         )
-        election = Election(context, name)
+        election = Election(context, name, places)
+        if config.tenant:
+            Idleness(election.has_nothing_to_do).govern()
         # Listen first: a second copy of this coordinator stops here, before it touches the mirror.
         url = config.cluster.coordinators[name]
         app = Api(context, election).app
@@ -102,7 +108,7 @@ async def _collect_garbage(election: Election) -> None:
     terms_freed = 0
     gc.freeze()
     for looks in itertools.count(1):
-        await asyncio.sleep(1 / LOOKS_A_SECOND)
+        await rest(1 / LOOKS_A_SECOND)
         is_busy = election.leader and len(election.leader.engine.state.queue) > SHORT_QUEUE
         fully_every = LOOKS_A_SECOND * (BUSY_FULL_SECONDS if is_busy else FULL_SECONDS)
         # An ended term leaves its whole state behind, in cycles.

@@ -16,9 +16,11 @@ from tollgate.base.gates import FOR_WORKERS, GATE_ROUTE, repository_of
 from tollgate.coordinator.http.forwarding import ANSWER_SECONDS, require_caller
 from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.http.server import MOST_REPORT_BYTES, MOST_WEBHOOK_BYTES
+from tollgate.coordinator.leadership.health import CoordinatorHealth
 from tollgate.dashboard.routes import errors_as_pages
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.installation.doors import Doors, passed_on
+from tollgate.protocol.version import PROTOCOL
 from tollgate.runtime.net import gate_in, json_errors, json_response
 from tollgate.runtime.tokens import Tokens
 
@@ -46,10 +48,18 @@ class Front:
         self.app.router.add_get(GATE_ROUTE, self._to_dashboard)
         for gate in (GATE_ROUTE, ""):
             self.app.router.add_get(gate + "/v1/gates", self._list)
+            self.app.router.add_get(gate + "/{tail:healthz}", self._health)
             self.app.router.add_route("*", gate + "/{tail:.*}", self._pass_on)
 
     async def _to_dashboard(self, request: web.Request) -> web.Response:
         raise web.HTTPFound(f"{gate_in(request)}/")
+
+    async def _health(self, request: web.Request) -> web.StreamResponse:
+        """Without the protocol, a gate that is only starting would be taken for an earlier release."""
+        try:
+            return await self._pass_on(request)
+        except Unavailable as error:
+            return json_response(CoordinatorHealth(error=str(error), protocol=PROTOCOL), error.status)
 
     async def _pass_on(self, request: web.Request) -> web.StreamResponse:
         gate, path = gate_in(request), request.rel_url.raw_path_qs

@@ -20,6 +20,7 @@ from tollgate.coordinator.main import run_coordinator
 from tollgate.runtime.folders import make_folder
 from tollgate.runtime.process import log_to_stderr, run_role
 from tollgate.runtime.supervisor import fork
+from tollgate.store.batching import run_batcher
 
 log = structlog.get_logger()
 
@@ -28,6 +29,10 @@ LOOK_SECONDS = 0.2
 # From one start of a gate to the next, and from asking it to stop to killing it.
 RESTART_SECONDS = 3.0
 STOP_SECONDS = 5.0
+# Gates start in their order, and only so many wait for a place at once. A frozen one counts only for a time.
+MOST_WAITING, WAIT_SECONDS = 8, 20.0
+# It is kept running as a gate is. No gate can have this name.
+BATCHER = "@batcher"
 
 
 class RunFolder:
@@ -112,16 +117,29 @@ class _Keeper:
             while True:
                 gates = orders.recv() if orders.poll(LOOK_SECONDS) else gates
                 wanted = {gate: each for gate, each in gates.items() if not each.repo.stopped}
+                if any_gate := next((each for each in wanted.values() if each.cluster.stores), None):
+                    wanted = {BATCHER: self._for_batcher(any_gate), **wanted}
                 self._run.mend()
                 self._run.list_gates_on_workers([gate for gate, each in gates.items() if not each.ci])
                 self._stop_all_but(wanted)
-                for gate, config in wanted.items():
-                    if gate not in self._children and time.monotonic() >= self._may_start_at.get(gate, 0):
-                        self._may_start_at[gate] = time.monotonic() + RESTART_SECONDS
-                        self._children[gate] = _Child(fork(partial(self._serve, config, orders)), config)
+                self._start_some(wanted, orders)
         while self._children:
             self._stop_all_but({})
             time.sleep(0.02)
+
+    def _start_some(self, wanted: Mapping[str, Config], orders: Connection) -> None:
+        now, children = time.monotonic(), self._children
+        waiting = [gate for gate, child in children.items() if not child.has_listened]
+        room = MOST_WAITING - sum(now < self._may_start_at[gate] + WAIT_SECONDS for gate in waiting)
+        for gate, config in wanted.items():
+            if room > 0 and gate not in children and now >= self._may_start_at.get(gate, 0):
+                self._may_start_at[gate], room = now + RESTART_SECONDS, room - 1
+                self._children[gate] = _Child(fork(partial(self._serve, gate, config, orders)), config)
+
+    def _for_batcher(self, gate: Config) -> Config:
+        """An edit that concerns only gates does not restart it."""
+        used = running.config if (running := self._children.get(BATCHER)) else gate
+        return used if (used.cluster, used.security) == (gate.cluster, gate.security) else gate
 
     def _stop_all_but(self, wanted: Mapping[str, Config]) -> None:
         for gate, child in list(self._children.items()):
@@ -131,28 +149,32 @@ class _Keeper:
                 (self._run.path / f"{gate}.pid").unlink(missing_ok=True)
                 if child.kill_at is None:
                     log.warning("a gate's process ended", gate=gate, status=os.waitstatus_to_exitcode(status))
-            elif child.kill_at is None and (child.config != wanted.get(gate) or self._lost_socket(child)):
+            elif child.kill_at is None and (child.config != wanted.get(gate) or self._lost_socket(gate)):
                 child.kill_at = time.monotonic() + STOP_SECONDS
                 os.kill(child.pid, signal.SIGTERM)
             elif child.kill_at is not None and time.monotonic() >= child.kill_at:
                 os.kill(child.pid, signal.SIGKILL)
 
-    def _lost_socket(self, child: _Child) -> bool:
-        listens = Path(self._run.socket(child.config.gate)).exists()
+    def _lost_socket(self, gate: str) -> bool:
+        child, listens = self._children[gate], os.access(self._run.socket(gate), os.F_OK)
         child.has_listened |= listens
         return child.has_listened and not listens
 
-    def _serve(self, config: Config, orders: Connection) -> None:
+    def _serve(self, gate: str, config: Config, orders: Connection) -> None:
         _die_with_parent()
         orders.close()
-        gate = config.gate
+        name, run = self._name, self._run
+        if gate == BATCHER:
+            run_role(name, run_batcher(config, run.socket(BATCHER)))
+            return
         structlog.contextvars.bind_contextvars(gate=gate)
         make_folder(folder := Path(f"{self._folder}{gate_path(gate)}"))
         # The disk may be full.
         with contextlib.suppress(OSError):
             (self._run.path / f"{gate}.pid").write_text(f"{os.getpid()}\n")
-        name, run = self._name, self._run
-        run_role(name, run_coordinator(config, name, folder, run.socket(gate), run.gates_on_workers))
+        batcher = run.socket(BATCHER) if config.cluster.stores else None
+        shared = run.gates_on_workers, batcher, run.path
+        run_role(name, run_coordinator(config, name, folder, run.socket(gate), *shared))
 
 
 def _die_with_parent() -> None:

@@ -60,6 +60,7 @@ class LocalCluster:
         self.takes_over = False
         # Nodes that were started here and were not yet seen to listen. Another program may answer for them.
         self._unseen: set[str] = set()
+        self._served: set[tuple[str, str]] = set()
 
     @classmethod
     def create(
@@ -360,6 +361,7 @@ class LocalCluster:
     ) -> None:
         seen: set[str] = set()
         deadline = time.monotonic() + STALL_SECONDS
+        self._served.clear()
         while missing := await find_missing():
             report(f"waiting for {missing}")
             if missing not in seen:
@@ -382,7 +384,7 @@ class LocalCluster:
                     return node.name
                 self._unseen.remove(node.name)
         try:
-            return await readiness.missing_node(self.manifest, ignored)
+            return await readiness.missing_node(self.manifest, ignored, self._served)
         except BranchTaken as refusal:
             await self._take_over(str(refusal))
             return "the other gate's queue"

@@ -29,13 +29,19 @@ async def leader_name(manifest: Manifest) -> str | None:
     return None
 
 
-async def missing_node(manifest: Manifest, ignored: Collection[Node] = ()) -> str | None:
-    """The first node that does not serve, in words. Raises `BranchTaken` if the gate is refused."""
+async def missing_node(
+    manifest: Manifest, ignored: Collection[Node], served: set[tuple[str, str]]
+) -> str | None:
+    """The first node that does not serve, in words. Raises `BranchTaken` if the gate is refused.
+
+    `served` gains each coordinator and further gate that does. Hundreds would take long to ask again.
+    """
     asked = (
         (node, node.url, gate)
         for node in manifest.nodes
         if node.url and node not in ignored
         for gate in (manifest.running_gates if node.role == "coordinator" else [DEFAULT_GATE])
+        if gate == DEFAULT_GATE or (node.name, gate) not in served
     )
     for node, url, gate in asked:
         async with client_of(manifest, [url], gate) as client:
@@ -45,7 +51,8 @@ async def missing_node(manifest: Manifest, ignored: Collection[Node] = ()) -> st
                     continue
                 status = await client.get("/v1/status")
             except TollgateError as error:
-                return node.name if isinstance(error, NoAnswer) else f"{node.name}: {error}"
+                name = node.name if gate == DEFAULT_GATE else f"gate {gate} on {node.name}"
+                return name if isinstance(error, NoAnswer) else f"{name}: {error}"
         if not status["leader"]:
             return f"a leader: {status['paused']}"
         if status.get("other_gate"):
@@ -56,6 +63,7 @@ async def missing_node(manifest: Manifest, ignored: Collection[Node] = ()) -> st
         # Whoever changes a pull request before that would be asked to approve it again.
         if READING_FORGE in status["notices"]:
             return "the pull requests to be read"
+        served.add((node.name, gate))
     return None
 
 

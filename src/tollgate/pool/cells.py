@@ -34,6 +34,7 @@ from tollgate.protocol.messages import (
     Synced,
 )
 from tollgate.protocol.version import PROTOCOL, OtherProtocol
+from tollgate.runtime.idleness import rest
 from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
@@ -53,7 +54,7 @@ _decoder = msgspec.msgpack.Decoder(Report | Gone | Synced | Claim | Refused)
 
 REDIAL_SECONDS = 0.25
 LOG_SECONDS = 3.0
-WATCH_SECONDS = 2.0
+WATCH_SECONDS, IDLE_WATCH_SECONDS = 2.0, 60.0
 MOST_REFUSALS_NAMED = 3
 
 
@@ -119,7 +120,7 @@ class Cells:
 
     async def watch(self, cell: str) -> None:
         while True:
-            await asyncio.sleep(WATCH_SECONDS)
+            await rest(WATCH_SECONDS, if_idle=IDLE_WATCH_SECONDS)
             status = await cell_status(self._session, self._cluster.cells[cell], WATCH_SECONDS)
             self.problems[cell] = status.error if status and status.protocol == PROTOCOL else None
 

@@ -20,10 +20,11 @@ from tollgate.pool.interface import PoolListener
 from tollgate.pool.roster import MachineSummary
 from tollgate.pool.scheduler import Scheduler
 from tollgate.protocol.messages import LOG_CHUNK_BYTES, Claim, Gone, Report, Synced
+from tollgate.runtime.idleness import rest
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 
-TICK_SECONDS = 0.1
+TICK_SECONDS, IDLE_TICK_SECONDS = 0.1, 1.0
 # How long a new leader waits to hear from every cell before it goes on with those that answered.
 ROLL_CALL_SECONDS = 2.0
 NEWS_PER_BATCH = 1000
@@ -175,15 +176,15 @@ class Pool:
         for cell in self._cell_names:
             self._cells.claim(cell, claim)
 
-    def _share(self, fairness: Fairness, time_of_day: float) -> None:
+    def _share(self, fairness: Fairness, time_of_day: float, seconds: float) -> None:
         scheduler = self._scheduler
-        scheduler.seclusion.tick(TICK_SECONDS)
+        scheduler.seclusion.tick(seconds)
         if fairness.revise(time_of_day, scheduler.held, scheduler.wanted, scheduler.seclusion.reserved):
             self._send_claim(fairness.claim)
         # Until it has heard of them all, its part seems smaller than it is.
         if not self.knows_all_machines:
             return
-        workers, among = fairness.to_give_up(TICK_SECONDS, self._scheduler.held)
+        workers, among = fairness.to_give_up(seconds, self._scheduler.held)
         if workers:
             seats = self._reconciler.placements.by_worker
             builds = None if among is None else {seats[name][0].build for name in among & seats.keys()}
@@ -192,16 +193,16 @@ class Pool:
     async def _keep_time(self) -> None:
         """Time is a count of ticks, so a stall of this process runs no worker's lease out."""
         while True:
-            await asyncio.sleep(TICK_SECONDS)
-            self._tick(time.time())
+            seconds = await rest(TICK_SECONDS, if_idle=IDLE_TICK_SECONDS)
+            self._tick(time.time(), seconds)
 
-    def _tick(self, time_of_day: float) -> None:
-        self._age_seconds += TICK_SECONDS
+    def _tick(self, time_of_day: float, seconds: float = TICK_SECONDS) -> None:
+        self._age_seconds += seconds
         if self._age_seconds >= ROLL_CALL_SECONDS and not self._inbox:
             self._unheard_cells.clear()
-        self._reconciler.tick(TICK_SECONDS, blind=not self._cells.connected)
+        self._reconciler.tick(seconds, blind=not self._cells.connected)
         if self._fairness:
-            self._share(self._fairness, time_of_day)
+            self._share(self._fairness, time_of_day, seconds)
         self._announce()
         self._woken.set()
 

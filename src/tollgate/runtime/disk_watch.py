@@ -9,6 +9,7 @@ from typing import NoReturn
 import structlog
 
 from tollgate.runtime.folders import make_folder
+from tollgate.runtime.idleness import rest
 
 log = structlog.get_logger()
 
@@ -35,7 +36,7 @@ class DiskWatch:
             if (problem := await asyncio.to_thread(self._try)) and problem != self.problem:
                 log.warning("trouble with the disk", folder=str(self._folder), problem=problem)
             self.problem = problem
-            await asyncio.sleep(CHECK_SECONDS)
+            await rest(CHECK_SECONDS)
 
     def _try(self) -> str | None:
         try:

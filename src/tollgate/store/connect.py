@@ -4,10 +4,11 @@ from pathlib import Path
 
 from tollgate.base.config import Config
 from tollgate.store.backend import Backend
+from tollgate.store.batching import Batched
 from tollgate.store.etcd import EtcdBackend, Members
 from tollgate.store.fenced import FencedStore
 from tollgate.store.interface import ReadMoved, Store, StoreUnavailable
-from tollgate.store.prefixed import rows_of
+from tollgate.store.prefixed import rows_of, whole_of
 from tollgate.store.sqlite import SqliteBackend
 
 
@@ -28,5 +29,10 @@ async def _open_whole(config: Config) -> Backend:
     return backend
 
 
-async def open_store(config: Config, read_moved: ReadMoved | None = None) -> Store:
-    return FencedStore(await open_backend(config), config.cluster.lease_seconds, read_moved)
+async def open_store(
+    config: Config, read_moved: ReadMoved | None = None, batcher: str | None = None
+) -> Store:
+    """`batcher` is the socket of one, if this coordinator may run it."""
+    backend = await open_backend(config)
+    routine = rows_of(config.gate, Batched(whole_of(backend), batcher)) if batcher else None
+    return FencedStore(backend, config.cluster.lease_seconds, read_moved, routine)

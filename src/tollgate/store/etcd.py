@@ -66,7 +66,12 @@ class RangeReply(Reply):
     kvs: list[Pair] = []
 
 
+class Outcome(msgspec.Struct):
+    succeeded: bool = False
+
+
 class Step(msgspec.Struct):
+    response_txn: Outcome = msgspec.field(default_factory=Outcome)
     response_range: RangeReply = msgspec.field(default_factory=RangeReply)
 
 
@@ -163,12 +168,13 @@ class EtcdBackend:
         self._revisions: dict[int, int] = {}
         self._was_slow = False
 
-    async def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
+    async def get(self, keys: Sequence[bytes], *, is_small: bool = False) -> list[bytes | None]:
         # A transaction that only reads does not go through the log.
         def body(revision: int) -> object:
             return {"success": [{"request_range": {"key": key, "revision": revision}} for key in keys]}
 
-        return await self._read("/v3/kv/txn", body, TxnReply, _values, is_small=len(keys) <= FEW_ROWS)
+        is_small |= len(keys) <= FEW_ROWS
+        return await self._read("/v3/kv/txn", body, TxnReply, _values, is_small=is_small)
 
     async def scan(
         self, start: bytes, end: bytes, limit: int, values: bool = True, *, is_bulk: bool = False
@@ -180,21 +186,17 @@ class EtcdBackend:
         )
 
     async def commit(self, write: Write) -> bool:
-        compare = [
-            {"key": key, "target": "VERSION", "version": 0}
-            if value is None
-            else {"key": key, "target": "VALUE", "value": value}
-            for key, value in write.expect
-        ]
-        # With nothing to write, etcd would check `compare` by a read, which may be stale (see `_ask`).
-        spans = write.delete if write.put or write.delete else [(BARRIER, just_after(BARRIER))]
-        deletes = [{"request_delete_range": {"key": start, "range_end": end}} for start, end in spans]
-        puts = [{"request_put": {"key": key, "value": value}} for key, value in write.put]
-        body = {"compare": compare, "success": deletes + puts}
         seconds = BULK_WRITE_SECONDS if write.is_bulk else CALL_SECONDS
         seconds += sum(len(value) for _, value in write.put) / SLOW_BYTES_PER_SECOND
-        reply = await self.call("/v3/kv/txn", body, TxnReply, seconds)
+        reply = await self.call("/v3/kv/txn", _transaction(write), TxnReply, seconds)
         return reply.succeeded
+
+    async def commit_each(self, writes: Sequence[Write]) -> list[bool]:
+        """For small writes to different keys. Each is made or refused by itself."""
+        body = {"success": [{"request_txn": _transaction(write)} for write in writes]}
+        return [
+            step.response_txn.succeeded for step in (await self.call("/v3/kv/txn", body, TxnReply)).responses
+        ]
 
     async def dump(self, prefix: bytes = b"") -> AsyncIterator[list[Row]]:
         revision = (await self.call("/v3/kv/range", {"key": EVERY_KEY[0]}, RangeReply)).header.revision
@@ -308,6 +310,20 @@ class EtcdBackend:
             raise MemberError("is behind an earlier answer")
         self._revisions[cluster] = max(revision, self._revisions.get(cluster, 0))
         return answer
+
+
+def _transaction(write: Write) -> object:
+    compare = [
+        {"key": key, "target": "VERSION", "version": 0}
+        if value is None
+        else {"key": key, "target": "VALUE", "value": value}
+        for key, value in write.expect
+    ]
+    # With nothing to write, etcd would check `compare` by a read, which may be stale (see `_ask`).
+    spans = write.delete if write.put or write.delete else [(BARRIER, just_after(BARRIER))]
+    deletes = [{"request_delete_range": {"key": start, "range_end": end}} for start, end in spans]
+    puts = [{"request_put": {"key": key, "value": value}} for key, value in write.put]
+    return {"compare": compare, "success": deletes + puts}
 
 
 def _rows(reply: RangeReply) -> list[Row]:

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from tollgate.runtime.tasks import all_of
 from tollgate.store import layout
 from tollgate.store.backend import (
     BATCH_BYTES,
@@ -32,6 +33,7 @@ from tollgate.store.interface import (
     MOVED_KEY,
     Deposed,
     ReadMoved,
+    Sight,
     StoreReplaced,
     StoreUnavailable,
     StoreUnreadable,
@@ -65,7 +67,16 @@ MOVED_ROWS_AT_ONCE = 2000
 
 
 class FencedStore:
-    def __init__(self, backend: Backend, lease_seconds: float, read_moved: ReadMoved | None = None) -> None:
+    def __init__(
+        self,
+        backend: Backend,
+        lease_seconds: float,
+        read_moved: ReadMoved | None = None,
+        routine: Backend | None = None,
+    ) -> None:
+        """`routine` is a cheaper and slower way to the same rows, for what is asked all the time."""
+        self._routine = routine or backend
+        self._head_seen: bytes | None = None
         self._backend, self._read_moved = backend, read_moved
         self._lease_seconds = lease_seconds
         self._identity: bytes | None = None
@@ -77,14 +88,20 @@ class FencedStore:
         # are written, and for the last load, the chunks that were read.
         self._written: tuple[tuple[Term, layout.Snapshot] | None, int] = (None, 0)
         self._fetched: tuple[layout.Snapshot | None, list[bytes]] = (None, [])
+        self._drains: tuple[bytes | None, dict[str, frozenset[str] | None]] = (None, {})
         self._sign_outs: tuple[bytes | None, dict[str, float]] = (None, {})
 
     async def leader(self) -> Term | None:
-        rows, live = await self._observe()
+        rows, live = await self._observe(self._routine)
         return _term(rows[TERM]) if live else None
 
+    def last_seen(self) -> Sight:
+        lease, since = self._lease_seen
+        seconds = decode(lease, type=layout.Lease).seconds if lease else 0
+        return Sight(decode(self._head_seen) if self._head_seen else 0, since + seconds)
+
     async def campaign(self, name: str, url: str, above_epoch: int = 0) -> Term | None:
-        rows, live = await self._observe()
+        rows, live = await self._observe(self._backend)
         if live:
             return None
         last = _term(rows[TERM])
@@ -98,7 +115,7 @@ class FencedStore:
         return None
 
     async def renew(self, term: Term) -> None:
-        await self._write(term, Write(put=[(LEASE, self._new_lease())]))
+        await self._write(term, Write(put=[(LEASE, self._new_lease())]), self._routine)
 
     async def resign(self, term: Term) -> None:
         ended = encode(layout.TermRow(term, ended=True))
@@ -190,17 +207,23 @@ class FencedStore:
 
     async def save_drains(self, term: Term, machines: frozenset[str]) -> None:
         await self._write_in_order(term, put=[(key, encode(machines)) for key in layout.DRAINS])
+        await announce_drains(self._backend)
 
     async def drains_of(self, gates: Sequence[str]) -> dict[str, frozenset[str]]:
-        names = (*layout.DRAINS, layout.REPLACED_DRAINS)
-        keys = [prefix_of(gate) + name for gate in gates for name in names]
-        rows, drains = iter(await _get_all(whole_of(self._backend), keys)), {}
-        for gate, restored, lasting, replaced in zip(gates, rows, rows, rows, strict=True):
-            if lasting:
-                drains[gate] = layout.drained_in(lasting)
-            elif restored or replaced:
-                drains[gate] = layout.drained_in(restored, replaced)
-        return drains
+        [serial] = await whole_of(self._routine).get([layout.DRAINS_SERIAL])
+        known = self._drains[1] if serial == self._drains[0] else {}
+        names, unread = (
+            (*layout.DRAINS, layout.REPLACED_DRAINS),
+            [gate for gate in gates if gate not in known],
+        )
+        keys = [prefix_of(gate) + name for gate in unread for name in names]
+        parts = (keys[first : first + BATCH_ROWS] for first in range(0, len(keys), BATCH_ROWS))
+        rows = itertools.chain(*await all_of(map(whole_of(self._routine).get, parts)))
+        for gate, restored, lasting, replaced in zip(unread, rows, rows, rows, strict=True):
+            counted = [lasting] if lasting else [restored, replaced]
+            known[gate] = layout.drained_in(*counted) if any(counted) else None
+        self._drains = serial, known
+        return {gate: machines for gate in gates if (machines := known[gate]) is not None}
 
     async def sign_out(self, session: str, expires_at: float) -> None:
         while True:
@@ -286,13 +309,16 @@ class FencedStore:
         return chunks
 
     async def close(self) -> None:
+        if self._routine is not self._backend:
+            await self._routine.close()
         await self._backend.close()
 
-    async def _observe(self) -> tuple[dict[bytes, bytes | None], bool]:
+    async def _observe(self, backend: Backend) -> tuple[dict[bytes, bytes | None], bool]:
         """The rows that say who leads, and whether the lease among them is live."""
         keys = (IDENTITY, TERM, LEASE)
         asked_at = time.monotonic()
-        rows = dict(zip(keys, await self._backend.get(keys), strict=True))
+        *values, self._head_seen = await backend.get([*keys, HEAD])
+        rows = dict(zip(keys, values, strict=True))
         self._require_same_store(rows[IDENTITY])
         if (lease := rows[LEASE]) is None:
             return rows, False
@@ -312,15 +338,15 @@ class FencedStore:
     def _new_lease(self) -> bytes:
         return encode(layout.Lease(self._lease_seconds, layout.nonce()))
 
-    async def _commit(self, term: Term, write: Write) -> bool:
+    async def _commit(self, term: Term, write: Write, backend: Backend | None = None) -> bool:
         # A restored store may come to use an epoch again, but never an identity.
         same_store = [(IDENTITY, self._identity)] if self._identity else []
         expect = [_fence(term), *same_store, *write.expect]
-        return await self._backend.commit(replace(write, expect=expect))
+        return await (backend or self._backend).commit(replace(write, expect=expect))
 
-    async def _write(self, term: Term, write: Write) -> None:
+    async def _write(self, term: Term, write: Write, backend: Backend | None = None) -> None:
         """For a write that depends on nothing but the term, and that a copy does not harm."""
-        if not await self._commit(term, write):
+        if not await self._commit(term, write, backend):
             raise _deposed(term)
 
     async def _get_as_leader(self, term: Term, key: bytes) -> bytes | None:
@@ -358,6 +384,17 @@ class FencedStore:
         await self._write_in_order(term)
         async for span in spans_to_delete(self._backend, start, end):
             await self._write_in_order(term, delete=[span])
+
+
+async def announce_drains(backend: Backend, *, is_bulk: bool = False) -> None:
+    """Call after any change to the rows of drains. The condition keeps a late copy from undoing the next."""
+    whole, key = whole_of(backend), layout.DRAINS_SERIAL
+    while True:
+        [old] = await whole.get([key])
+        if await whole.commit(
+            Write(expect=[(key, old)], put=[(key, layout.nonce().encode())], is_bulk=is_bulk)
+        ):
+            return
 
 
 async def _get_all(backend: Backend, keys: Sequence[bytes]) -> list[bytes | None]:

@@ -1,7 +1,7 @@
 """What the coordinator needs from a store. It holds bytes, and knows nothing of changes or builds."""
 
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 
@@ -32,11 +32,21 @@ class Term(msgspec.Struct, frozen=True):
     url: str
 
 
+class Sight(NamedTuple):
+    """What the last look for a leader showed."""
+
+    last_index: int
+    # By the monotonic clock: from then on a look finds the lease run out, unless it has been renewed.
+    lease_ends_at: float
+
+
 class Store(Protocol):
     """Reads are linearizable. Writes are durable on return, and fenced: they fail once a later term began."""
 
     async def leader(self) -> Term | None:
         """The term whose lease is live."""
+
+    def last_seen(self) -> Sight: ...
 
     async def campaign(self, name: str, url: str, above_epoch: int = 0) -> Term | None:
         """Begins a term, unless a lease is live. Its epoch is above all earlier ones and `above_epoch`."""

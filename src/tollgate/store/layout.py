@@ -25,6 +25,8 @@ LOG_END = b"l0"
 DRAINS = b"a/drains", b"\xff/drains"
 # Until that is written, the drains of the backups that a restore has replaced count too.
 REPLACED_DRAINS = b"\xff/replaced-drains"
+# All gates share this. It changes after any of those rows has, so that nobody need read them all the time.
+DRAINS_SERIAL = b"\xff/drains-serial"
 # All gates share these, which no restore touches: when each ended session expires, and a nonce for that list.
 SIGNED_OUT, SIGNED_OUT_SERIAL = b"\xff/signed-out", b"\xff/signed-out-serial"
 

@@ -15,6 +15,7 @@ from tollgate.coordinator.history.catalog import Catalog, CatalogError, Table, s
 from tollgate.coordinator.storage.archive import Archive, BuildRow, ChangeRow, unpack
 from tollgate.coordinator.storage.snapshots import load_snapshot
 from tollgate.core.state import State
+from tollgate.runtime.idleness import rest
 from tollgate.store.interface import Store
 
 log = structlog.get_logger()
@@ -47,7 +48,7 @@ class Indexer:
     async def run(self) -> NoReturn:
         try:
             while True:
-                await asyncio.sleep(IDLE_SECONDS)
+                await rest(IDLE_SECONDS, if_idle=STANDBY_SECONDS)
                 await self.catch_up()
         finally:
             self.catalog.close()

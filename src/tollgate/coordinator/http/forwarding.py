@@ -65,6 +65,8 @@ class Forwarder:
     async def via_leader(self, request: web.Request, answer: OnLeader[T]) -> T | Reply:
         election = self._election
         if not (election.leader or election.other):
+            if request.method != "GET":
+                election.hurry()
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(election.changed.wait(), ELECTION_SECONDS)
         return await self.dispatch(request, answer, ANSWER_SECONDS)

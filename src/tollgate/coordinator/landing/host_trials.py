@@ -15,6 +15,7 @@ from tollgate.core.refusals import HostTrial
 from tollgate.git.commits import LandingStep
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.host_check import HostCheck, with_remedy
+from tollgate.runtime.idleness import rest, stretched
 
 LOOK_SECONDS = 0.5
 # Before a trial that decided nothing is repeated. It also uses up turns of `pushes_per_minute`.
@@ -26,7 +27,7 @@ LEFTOVER_SECONDS = 60.0
 async def try_refusals(engine: Engine, mirror: Mirror, host: HostCheck, assembler: Assembler) -> NoReturn:
     last, rests_until = None, -math.inf
     while True:
-        await asyncio.sleep(LOOK_SECONDS)
+        await rest(LOOK_SECONDS)
         trial = engine.view.planner.refusals.trial
         if not trial or (trial == last and time.monotonic() < rests_until):
             continue
@@ -75,6 +76,6 @@ async def _try(
 
 async def drop_leftovers(engine: Engine, host: HostCheck) -> NoReturn:
     while True:
-        await asyncio.sleep(LEFTOVER_SECONDS)
+        await asyncio.sleep(stretched(LEFTOVER_SECONDS, if_idle=10 * LEFTOVER_SECONDS))
         with contextlib.suppress(Unavailable), engine.faults.contained(None):
             await host.drop_leftovers()

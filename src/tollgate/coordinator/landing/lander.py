@@ -28,11 +28,14 @@ from tollgate.git.origin.host_check import with_remedy
 from tollgate.git.origin.origin import Fenced, LandingStep, MainMoved, Origin, PushRefused
 from tollgate.git.origin.replicas import Lagging
 from tollgate.packs.publish.added_content import AddedContent
+from tollgate.runtime.idleness import stretched
 from tollgate.runtime.notifier import Notifier
 from tollgate.runtime.tasks import race
 
 log = structlog.get_logger()
 
+# An approval always looks at main first.
+IDLE_POLL_SECONDS = 30.0
 RETRY_SECONDS = 0.5
 REFUSED_SECONDS = 10.0
 STUCK_SECONDS = 4.0
@@ -123,7 +126,9 @@ class Lander:
             try:
                 with self._engine.faults.contained(self._work()):
                     await self._turn()
-                rest = self._repo.poll_seconds
+                rest = stretched(self._repo.poll_seconds, if_idle=IDLE_POLL_SECONDS)
+                # A long rest must not look like a turn that is stuck.
+                self._turn_began += rest - self._repo.poll_seconds
             except Fenced:
                 raise
             except Unavailable as error:

@@ -16,6 +16,7 @@ from tollgate.coordinator.leadership.making_way import (
 )
 from tollgate.protocol.cell_status import cell_status
 from tollgate.protocol.version import PROTOCOL
+from tollgate.runtime.idleness import rest
 from tollgate.runtime.tasks import race
 
 REACH_PATH = "/internal/reach"
@@ -66,7 +67,7 @@ async def make_way(context: CoordinatorContext, name: str, leader: Condition) ->
     """Raises `Stranded`. If the other coordinators are no better off, the leader stays."""
     peers, checks = peers_of(context, name), 0
     while True:
-        await asyncio.sleep(CHECK_SECONDS)
+        await rest(CHECK_SECONDS, if_idle=CHECK_SECONDS * (1 if checks else STRANDED_CHECKS))
         checks = checks + 1 if leader.own_problem or leader.is_cut_off() else 0
         if peers and checks >= STRANDED_CHECKS:
             contest = _Contest(context, leader)

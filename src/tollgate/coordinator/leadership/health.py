@@ -8,7 +8,7 @@ import msgspec
 from tollgate.protocol.connection import LINK_ERRORS
 from tollgate.protocol.version import UNNAMED
 
-CHECK_SECONDS = 2.0
+CHECK_SECONDS, IDLE_CHECK_SECONDS = 2.0, 6.0
 # One missed answer may be a restart or a busy moment.
 MISSES_TO_REPORT = 2
 

@@ -67,6 +67,7 @@ from tollgate.policy.classic import Classic
 from tollgate.policy.fix_search import FixSearch
 from tollgate.policy.registry import POLICIES
 from tollgate.pool.executor import Executor
+from tollgate.runtime.idleness import rest, stir
 from tollgate.runtime.tasks import race
 from tollgate.store.interface import Term
 
@@ -314,6 +315,8 @@ class Leader:
         return not self.bridge or await self.bridge.clearance.may_land(changes)
 
     def _act(self, records: Sequence[Record], due: Sequence[effects.Effect]) -> None:
+        if records and stir():
+            self._lander.read_main()
         self._metrics.count(self.engine.state, records)
         self._restore_notes.add(self._identity.owner.gate, self.engine.state, records)
         if self.origin.takes_pushes and self._takeover.branch in ANSWERING:
@@ -363,6 +366,6 @@ class Leader:
     async def _report_content_outages(self) -> None:
         reported = None
         while True:
-            await asyncio.sleep(CONTENT_CHECK_SECONDS)
+            await rest(CONTENT_CHECK_SECONDS)
             if (outage := self.publisher.supplier.blame.outage) != reported:
                 self.engine.submit(Gate.content_outage_seen, reported := outage)

@@ -10,6 +10,7 @@ from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.making_way import make_way_for_better_peer, peer_passes, works
 from tollgate.git.merge.merger import Merged
 from tollgate.packs.publish.packer import Packer
+from tollgate.runtime.idleness import rest
 
 MERGE_TRIAL_PATH = "/internal/merge-trial"
 CHECK_SECONDS = 1.0
@@ -20,7 +21,7 @@ REST_SECONDS = 15.0
 async def make_way_for_merges(context: CoordinatorContext, name: str, leader: Condition) -> NoReturn:
     """Raises `Stranded`. The peer must first make that merge, so equally tight ones never take turns."""
     while True:
-        await asyncio.sleep(CHECK_SECONDS)
+        await rest(CHECK_SECONDS)
         if commit := leader.stuck_commit:
             await make_way_for_better_peer(
                 context,

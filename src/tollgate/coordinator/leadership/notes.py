@@ -14,6 +14,7 @@ from tollgate.forge.clearance import Clearance
 from tollgate.packs.publish.blame import Lasted
 from tollgate.packs.publish.publisher import Publisher
 from tollgate.packs.requests import Confirm
+from tollgate.runtime.idleness import rest
 from tollgate.store.backend import BATCH_BYTES
 from tollgate.store.interface import Store, StoreUnavailable, Term
 
@@ -60,7 +61,7 @@ class Notes:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(SAVE_SECONDS)
+            await rest(SAVE_SECONDS)
             try:
                 await self._save()
             except StoreUnavailable as error:

@@ -10,6 +10,7 @@ from typing import NoReturn
 
 from tollgate.base.config import Config
 from tollgate.base.errors import Unavailable
+from tollgate.runtime.idleness import rest, stretched
 from tollgate.store.connect import open_store
 from tollgate.store.interface import Store, Term
 
@@ -49,22 +50,27 @@ class LeaseHelper:
         self._config, self._last_renewal = config, last_renewal
         self._lease_seconds = config.cluster.lease_seconds
         self._loops_clock = time.pthread_getcpuclockid(threading.get_ident())
-        self._stopped = threading.Event()
+        self._stopped, self._may_be_needed = threading.Event(), threading.Event()
 
     async def run(self) -> None:
         # A lone coordinator has nobody to lose its lease to.
         if len(self._config.cluster.coordinators) > 1:
             threading.Thread(target=lambda: asyncio.run(self._help()), name="lease", daemon=True).start()
         try:
-            await asyncio.Event().wait()
+            while True:
+                # The loop of an idle gate is never too busy, so the thread sleeps until that is stirred.
+                is_idle = stretched(self._lease_seconds, if_idle=math.inf) > self._lease_seconds
+                (self._may_be_needed.clear if is_idle else self._may_be_needed.set)()
+                await rest(self._lease_seconds, if_idle=math.inf)
         finally:
             self._stopped.set()
+            self._may_be_needed.set()
 
     async def _help(self) -> None:
         # A store's connections belong to one loop.
         store = await open_store(self._config)
         try:
-            while not self._stopped.is_set():
+            while self._may_be_needed.wait() and not self._stopped.is_set():
                 await self._look(store)
         finally:
             await store.close()

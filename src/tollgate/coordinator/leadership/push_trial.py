@@ -21,6 +21,7 @@ from tollgate.coordinator.leadership.making_way import (
 from tollgate.coordinator.leadership.modes import mode_of
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.rate_limit import borrowed_turns
+from tollgate.runtime.idleness import rest
 from tollgate.runtime.tasks import race
 
 TRIAL_PATH = "/internal/push-trial"
@@ -35,7 +36,7 @@ _TAKEN_BACK = "the leader no longer waits for this trial"
 async def make_way_for_pushes(context: CoordinatorContext, name: str, leader: Condition) -> NoReturn:
     """Raises `Stranded`. It stays if the host refuses what it pushes, or treats the others alike."""
     while True:
-        await asyncio.sleep(CHECK_SECONDS)
+        await rest(CHECK_SECONDS)
         if leader.pushes_fail:
             await make_way_for_better_peer(
                 context,

@@ -14,6 +14,7 @@ from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.pool.executor import Executor
 from tollgate.pool.pool import Pool
+from tollgate.runtime.idleness import rest
 from tollgate.runtime.tasks import race
 from tollgate.store.interface import StoreUnavailable, Term
 
@@ -52,7 +53,9 @@ class SharedDrains:
     async def _read(self) -> None:
         if self._shared_pool:
             began = time.monotonic()
-            drains = await self._store.drains_of([gate for gate in self._sharing() if gate != self._gate])
+            # All gates ask the same, so that they can share an answer.
+            drains = await self._store.drains_of(self._sharing())
+            drains.pop(self._gate, None)
             lasts_until = max(began + READING_SECONDS, time.monotonic() + SLOW_READING_SECONDS)
             self._shared_pool.set_stored_drains(drains, lasts_until)
 
@@ -72,6 +75,6 @@ class SharedDrains:
 
 async def _repeat(step: Callable[[], Awaitable[None]]) -> None:
     while True:
-        await asyncio.sleep(LOOK_SECONDS)
+        await rest(LOOK_SECONDS)
         with contextlib.suppress(StoreUnavailable):
             await step()

@@ -8,11 +8,13 @@ import structlog
 from tollgate.base.config import Config
 from tollgate.coordinator.leadership.health import (
     CHECK_SECONDS,
+    IDLE_CHECK_SECONDS,
     MISSES_TO_REPORT,
     CoordinatorHealth,
     ask_health,
 )
 from tollgate.protocol.version import mismatch
+from tollgate.runtime.idleness import rest
 
 log = structlog.get_logger()
 
@@ -42,7 +44,7 @@ class Standbys:
     async def _watch(self, name: str) -> None:
         misses = 0
         while True:
-            await asyncio.sleep(CHECK_SECONDS)
+            await rest(CHECK_SECONDS, if_idle=CHECK_SECONDS if misses == 1 else IDLE_CHECK_SECONDS)
             health = await ask_health(self._session, self._config.cluster.coordinators[name])
             misses = 0 if health and health.role else misses + 1
             if not 0 < misses < MISSES_TO_REPORT:

@@ -1,6 +1,5 @@
 """Notices that the leader keeps failing to prepare a build that the first change waits for."""
 
-import asyncio
 import contextlib
 from collections.abc import Collection, Iterator
 from typing import NamedTuple, NoReturn
@@ -8,6 +7,7 @@ from typing import NamedTuple, NoReturn
 from tollgate.base.errors import TollgateError
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.gate import Gate
+from tollgate.runtime.idleness import rest
 
 # Fewer may be a killed process, or a mirror that is being rebuilt.
 LASTING_FAILURES = 3
@@ -51,7 +51,7 @@ class FrontTrouble:
     async def keep_reporting(self) -> NoReturn:
         reported = None
         while True:
-            await asyncio.sleep(CHECK_SECONDS)
+            await rest(CHECK_SECONDS)
             self._failures = {key: each for key, each in self._failures.items() if key[0] in self._awaited()}
             if (trouble := self.lasting) != reported:
                 self._engine.submit(Gate.front_trouble_seen, reported := trouble)

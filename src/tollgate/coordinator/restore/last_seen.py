@@ -1,6 +1,5 @@
 """How far each coordinator last saw the record get. The store and the origin may both have gone back."""
 
-import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -15,6 +14,7 @@ from tollgate.coordinator.restore.unfinished import UNFINISHED_KEY, is_uncompare
 from tollgate.coordinator.storage.identity import IDENTITY_KEY, read_identity
 from tollgate.core.state import State
 from tollgate.git.origin.fence import Orders
+from tollgate.runtime.idleness import rest
 from tollgate.store.interface import RESTORED_KEY, Store, StoreUnavailable
 
 log = structlog.get_logger()
@@ -83,7 +83,7 @@ class LastSeen:
     async def follow(self, store: Store, copy: Callable[[], State | None]) -> NoReturn:
         """For a standby."""
         while True:
-            await asyncio.sleep(FOLLOW_SECONDS)
+            await rest(FOLLOW_SECONDS)
             if (state := copy()) and self._has_news(state):
                 with contextlib.suppress(StoreUnavailable):
                     row, restored, unfinished = await store.get([IDENTITY_KEY, RESTORED_KEY, UNFINISHED_KEY])

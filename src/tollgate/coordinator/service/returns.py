@@ -1,6 +1,5 @@
 """Queues a failed change again once it has won its appeal, unless it may no longer be wanted."""
 
-import asyncio
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -25,6 +24,7 @@ from tollgate.core.model import Change
 from tollgate.core.requests import Requests
 from tollgate.forge.bridge import Bridge
 from tollgate.git.mirror.lost import Lost
+from tollgate.runtime.idleness import rest
 
 log = structlog.get_logger()
 
@@ -71,7 +71,7 @@ class Returns:
     async def run(self) -> NoReturn:
         state = self._engine.state
         while True:
-            await asyncio.sleep(LOOK_SECONDS)
+            await rest(LOOK_SECONDS)
             won = state.indexes.won_appeals
             self._put_off = {id: times for id, times in self._put_off.items() if id in won}
             for id in sorted(won):

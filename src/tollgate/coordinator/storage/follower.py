@@ -16,36 +16,30 @@ from tollgate.coordinator.storage.snapshots import (
 )
 from tollgate.core.records import FORMAT
 from tollgate.core.state import State
+from tollgate.runtime.idleness import rest
 from tollgate.runtime.turns import Turns
 from tollgate.store.interface import Store, StoreUnavailable
 
 log = structlog.get_logger()
 
-FOLLOW_SECONDS = 1.0
+# New records end an idle rest, since the election's looks show where the log ends.
+FOLLOW_SECONDS, IDLE_FOLLOW_SECONDS = 1.0, 120.0
 # After a record that this release can't read, or under a leader of another format.
 REST_SECONDS = 60.0
-# Standbys' reads are nearly all that an idle gate costs the store. See journal/several-gates.md.
-IDLE_REST_FACTOR = 5
 
 
 class Follower:
-    def __init__(self, store: Store, *, is_shared: bool = False) -> None:
-        self._is_shared = is_shared
+    def __init__(self, store: Store) -> None:
         self._store, self._loader = store, Loader(store)
         # With the last record that was applied to it.
         self._copy: tuple[State, bytes] | None = None
-
-    @property
-    def rest_factor(self) -> int:
-        """A standby of a gate with an empty queue reads a store that other gates share less often."""
-        return IDLE_REST_FACTOR if self._is_shared and self._copy and not self._copy[0].queue else 1
 
     def state(self) -> State | None:
         return self._copy[0] if self._copy else None
 
     async def run(self) -> NoReturn:
         while True:
-            await asyncio.sleep(FOLLOW_SECONDS * self.rest_factor)
+            await rest(FOLLOW_SECONDS, if_idle=IDLE_FOLLOW_SECONDS)
             try:
                 if not await self.follow():
                     await asyncio.sleep(REST_SECONDS)

@@ -21,6 +21,7 @@ from tollgate.core.records import Elected, Record, record_decoder
 from tollgate.core.state import State
 from tollgate.migrate.snapshot import recall_landings, upgrade_snapshot
 from tollgate.migrate.term import begin_format
+from tollgate.runtime.idleness import rest
 from tollgate.runtime.turns import Turns
 from tollgate.store.interface import Store, StoreUnavailable, Term
 from tollgate.store.stride import Stride
@@ -31,6 +32,8 @@ _Page = list[tuple[int, bytes]]
 
 LEAST_PAGE, MOST_PAGE = 100, 5000
 CHECK_SECONDS = 1.0
+# A snapshot reads the whole state again, which would hold up a new leader's first builds and merges.
+FIRST_CHECKS_SKIPPED = 5
 RECORDS_BETWEEN_SNAPSHOTS = 5000
 CHANGES_PER_BATCH = 100
 FAULT_REST_SECONDS = 10.0
@@ -175,8 +178,9 @@ class Snapshots:
 
     async def run(self) -> None:
         state, saved_index = self._engine.state, 0
+        await asyncio.sleep(FIRST_CHECKS_SKIPPED * CHECK_SECONDS)
         while True:
-            await asyncio.sleep(CHECK_SECONDS)
+            await rest(CHECK_SECONDS)
             # A large state is saved less often, so that the cost per record stays the same.
             if state.index - saved_index >= max(RECORDS_BETWEEN_SNAPSHOTS, len(state.candidates)):
                 try:

@@ -29,6 +29,7 @@ from tollgate.git.command import (
 )
 from tollgate.git.objects import Objects
 from tollgate.runtime.folders import remove_folder
+from tollgate.runtime.idleness import rest
 from tollgate.runtime.sidecar import Sidecar
 from tollgate.runtime.tasks import Background
 
@@ -203,7 +204,7 @@ class Maintenance:
 
     async def _keep_tidy(self) -> None:
         while True:
-            await asyncio.sleep(TIDY_SECONDS)
+            await rest(TIDY_SECONDS, if_idle=10 * TIDY_SECONDS)
             try:
                 await self.tidy()
             except (GitFailed, OSError) as error:

@@ -1,0 +1,33 @@
+# Two hundred gates on one pool
+
+## The problem
+
+An idle gate cost 0.108 cores, measured on 24: 0.060 on the three coordinators with their git, 0.044 on the store and 0.004 on the cells. That makes 22 cores for 200, and the aim was 3.
+The limit is what a 2 s lease needs: two small writes a second by each leader, and a look now and then by each standby. Nothing else happens on an idle gate.
+
+| What an idle gate did each second | Why it was costly | Now |
+| --- | --- | --- |
+| Two renewals, two looks at the lease, and reads of the record | Each request is HTTP to a guard and again to etcd, and a read goes to two members. | A batcher on each coordinator sends them together, at most every 0.15 s. A look also shows where the record ends, so standbys read that only when it has grown. |
+| Read three rows of drains for every other gate | It grows with the square of the gates, so 24 hid it. Two hundred would read 240,000 rows a second. | One row changes after any of those does, and only then are they read. |
+| Two fetches from the origin | Each starts several processes. | The leader's come every 30 s, and a standby's every five minutes. An approval always looks at main first. |
+| Six checks of coordinators' and cells' health | HTTP, and twice for a coordinator | Every 6 s, and every 60 s for cells. A miss brings the old pace back. |
+| About 90 timers | A sleeping process wakes with cold caches. | Most rest for 15 s. |
+
+`runtime/idleness.py` stretches a rest to half of the time for which the gate has been idle, and any record ends all rests at once. A gate that runs alone is never idle in this sense.
+
+## Options
+
+| Option | Finding | |
+| --- | --- | --- |
+| A longer lease while idle | It is the simplest, and makes a failover slower. | Not built |
+| Stop an idle gate's processes | Timed pauses, forges and rebuilds all need a leader, and the first approval would wait for a start. | Not built |
+| One lease for each coordinator | A frozen gate would keep it. Restores and campaigns would need a second idea of who leads. | Not built |
+| **Batch the requests as they are** | etcd takes a transaction of transactions, so each renewal keeps its own fence, and no rule of the store changed. Without a batcher, a gate goes straight to the store. | Chosen |
+
+## What went wrong
+
+- The first start of 200 gates on four cores never ended. Six hundred processes starved the batcher and etcd, and 53 of 63 leaders lost their term. Now only as many gates start or take over at once as there are cores (`runtime/places.py`). A gate with a queue, or with a request waiting, skips that line.
+- I first had all gates read the drains at the same moment, to share one answer. Gates that were slowing down were out of step, and each reading of 600 rows kept etcd's JSON gateway busy, until leaders got no answers.
+- The wait for a place first had a fixed limit, against frozen holders. On a small machine all waiters would have reached it together. A place now counts as lost only when nobody has taken it for twice the longest hold.
+- `tollgate up` asked every gate again from the first, ten times a second, and gave up on a start that was going well.
+- A gate that was still starting was reported as an earlier release, since the front's answer named no protocol.
