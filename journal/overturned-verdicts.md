@@ -12,8 +12,8 @@ An outside study proposed to build a failed tree again after 1, 4 and 24 hours, 
 ## The rule
 
 Spare workers build the same tree about 2, 8 and 32 runs after the verdict, and after a day. A round begins with an **opening build**, which runs
-just as the verdict's did. If that fails, the round is over, so a broken change costs four builds. If it passes, the tree has three **tries**
-to pass 11 times in a row, with caches of results off.
+just as the verdict's did. If that fails, the round is over, so a broken change costs four builds. If it passes, the tree at first had three **tries**
+to pass 11 times in a row, with caches of results off. [One score](#one-score-in-place-of-passes-in-a-row) has replaced those tries.
 
 ### How many passes
 
@@ -39,7 +39,7 @@ Measured on the gate's own core, with every build of the tree failing at random 
 | 50% | 2 of 1,500 | 40 |
 
 So in a suite that flakes one build in five, half of the wrong verdicts stand. No rule of passes in a row can separate 20% from 50% cheaply.
-A rule on the share of passes could, and was not built.
+A rule on the share of passes could, and came later.
 
 A try starts three builds, and three more for each that passes. All eleven at once would take one run and not two, but would meet a test
 that depends on the time of day only once, and would waste ten builds on each failure.
@@ -53,6 +53,26 @@ were stopped within that margin, between its eleven passes. Any margin is a span
 using up a try would not do either, since tries would then have no limit. The price is that a good tree with uneven runs loses tries in a busy pool. A seeded storm then showed that price: a sound tree lost the last try of its last round to a stop, and stayed failed.
 
 So up to eight spoilt tries are given back, and each makes all later ones a pass longer. Their chances then halve, and sum to under two tries' worth. By calculation the bound goes from 0.59% to 0.69%, which leaves 0.31% for a proof that follows the verdict. How often a busy pool still leaves a good tree failed was not measured.
+
+### One score in place of passes in a row
+
+A [pending verdict](verdict-first.md) needs an overturn too, and the 0.31% that was left would have bought it three more tries. That would have left a good tree failed
+whenever the suite flaked a lot, where a proof that comes first lets it land. So both now share one rule. A pass adds 1 to a score, a failure takes 2 away, and 11 overturns the verdict.
+
+Let φ be the golden ratio. For a tree that fails half its runs, φ to the power of the score is a fair bet, since (φ + φ⁻²) / 2 = 1. So the score ever reaches 11 with a chance of φ⁻¹¹, which is 0.50%.
+That holds for any number of builds, rounds and pauses, so there is no budget to share out. A round ends only to save workers, and the next goes on from the same score.
+No more builds run than the score lacks. So it is complete only once all of them have ended, and a slow hang can't be left out.
+
+A stopped build that may have hung now simply counts as a failure, which costs two passes. That deleted the tries, and the tries that were given back.
+At first such a stop also brought its round's end closer. A seeded storm then ended a sound tree's last round, when one quick pass turned a dozen earlier stops into failures.
+
+| Each build fails | Overturned, 11 in a row | Overturned, one score | Rebuilds per verdict, before and after |
+| --- | --- | --- | --- |
+| 2% | 200 of 200 | 60 of 60 | 15, 13 |
+| 10% | 195 of 200 | 100 of 100 | 33, 17 |
+| 20% | 108 of 200 | 200 of 200 | 60, 30 |
+| 30% | Not measured | 68 of 100 | 80 |
+| 50% | 2 of 1,500 | 1 of 400 | 40, 54 |
 
 ### Why the first build differs
 
@@ -75,7 +95,7 @@ since nobody withdraws work that has failed.
 - **Withdrawals** rewrite the ending on the origin before they are acknowledged. A restore reads that, and calls off any return that it can't
   vouch for. That includes one whose last round was due, since a client may have been told that there was nothing to withdraw.
 - **Newer approvals** are found by an index of commits, pull requests and refs. Branches of two forks often share a name, so a ref does not
-  count between two pull requests. The index has only failed changes. Once changes without a pull request return too, it must hold the queued ones.
+  count between two pull requests. The index holds queued changes too, since an amended commit may be approved before the first one has failed. A child that is queued on the same branch does not count, and neither does a return.
 
 ## What is kept
 
@@ -128,4 +148,4 @@ A CI may not stop a cancelled run at all, so there rebuilds leave half of the ro
 ## Left open
 
 After an edit of the jobs, the verdict's jobs are gone, so its tree is not built again. Passes under other jobs would show nothing about that verdict.
-The appeal ends at once, and the pull request is told.
+The appeal ends at once, and the pull request is told. So it does after a forced push that drops the verdict's main. A verdict that is still pending lapses instead, and its change returns.
