@@ -52,6 +52,9 @@ LISTED = {
         ("a lapse forgives no failure", "if not change.lapsed:", "if True:"),
         ("a pass opens a round", "elif _opens_a_round(state, appeal, build):", "elif False:"),
     ],
+    ("core/appeals/proofs.py", PENDING): [
+        ("a failed control begins the counts anew", "if since else order", "if False else order")
+    ],
     ("core/gate.py", PENDING): [
         ("a proof's builds stay in the state", '            and change.confirmation != "pending"\n', ""),
     ],

@@ -131,6 +131,17 @@ def test_failing_controls_delay_the_proof_and_queue_nothing(gate):
     assert until_settled(gate, runs=30).confirmation == "confirmed"
 
 
+def test_a_service_that_keeps_flapping_confirms_nothing(begin):
+    """It fails every build of the tree, and every fourth control."""
+    gate = begin(named=False)
+    gate.is_down = lambda build: build in gate.builds("+-B")[::4]
+    lose_all_builds(gate)
+    gate.goes_on(60 * RUN)
+    assert gate.change("B").confirmation == "pending"
+    gate.is_down = lambda build: False
+    assert until_settled(gate, runs=30).confirmation == "confirmed"
+
+
 def lose_all_builds(gate):
     for job in gate.workers.jobs:
         gate.workers.restart(job.node)
@@ -198,6 +209,16 @@ def test_a_child_is_pending_with_its_parent_and_returns_with_it(begin, pull):
     assert (gate.change("K").reason, gate.change("K").confirmation) == ("parent", "pending")
     trouble_ends(gate)
     gate.finish()
+    assert returned(gate, "K").state == "merged" and "".join(gate.commits).endswith("CBK")
+
+
+@pytest.mark.parametrize("pull", [False, True])
+def test_it_also_follows_a_parent_that_its_author_has_approved_again(begin, pull):
+    gate = begin(child={"pull": pull})
+    trouble_ends(gate)
+    gate.world.approve("B", "again")
+    gate.finish()
+    assert (gate.change("B").confirmation, gate.change("B").retried_as) == ("overturned", None)
     assert returned(gate, "K").state == "merged" and "".join(gate.commits).endswith("CBK")
 
 

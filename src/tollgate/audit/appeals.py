@@ -26,6 +26,7 @@ class AppealChecks:
         self._called_off: set[int] = set()
         self._returned_changes: set[int] = set()
         self._returned_commits: set[str] = set()
+        self._overturned: set[int] = set()
         # By commit and by pull request: the record of its latest approval.
         self._approved_at: dict[str | int, int] = {}
 
@@ -35,6 +36,8 @@ class AppealChecks:
         if (id := overturned_by(event)) and not (history.catching_up or self._has_lapsed(id, event)):
             self._overturn(id, event.get("overturns") or event["passes"])
         match event["type"]:
+            case "overturned":
+                self._overturned.add(event["change"])
             case "rejected" if event.get("is_pending"):
                 self._unproven.add(event["change"])
             case "upheld":
@@ -119,7 +122,8 @@ class AppealChecks:
             latest = max(self._approved_at.get(each, 0) for each in _work_of(approval))
             self._require("returned", latest < failed.ending["index"], f"{what} after a newer approval")
         if not (event.get("overturns") or id in self._lapsed):
-            parents = {*failed.approval.get("needs", ())} & self._returned_changes
+            # The author of an overturned parent may have approved it again, in place of the gate.
+            parents = {*failed.approval.get("needs", ())} & (self._returned_changes | self._overturned)
             if parents or not (self._history.trimmed or self._history.restores):
                 self._require("returned", parents, f"{what}, though nothing had cleared it or its parents")
 

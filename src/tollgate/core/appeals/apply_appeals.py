@@ -104,11 +104,13 @@ def close(state: State, id: int) -> None:
         if change.confirmation == "pending" and not appeal.tree:
             # Its parent did fail, so its own verdict was right.
             change.confirmation = "confirmed"
+        is_overturned = change.confirmation == "overturned"
+        successor = change.retried_as or (appeal.approved_again_as if is_overturned else None)
         for child in appeal.children:
-            if not change.retried_as:
+            if not successor:
                 closing.append(child)
             elif waiting := state.appeals.get(child):
-                waiting.parents[id] = change.retried_as
+                waiting.parents[id] = successor
                 waiting.is_won = all(waiting.parents.values())
                 state.indexes.note_appeal(child, waiting)
 
@@ -245,7 +247,7 @@ def _bar_children(state: State, change: Change) -> None:
     barred = [change] if change.no_return and not change.retried_as else []
     while barred:
         appeal = state.appeals.get((parent := barred.pop()).id)
-        for id in appeal.children if appeal else ():
+        for id in appeal.children if appeal and not appeal.approved_again_as else ():
             if id in state.appeals and not (child := state.changes[id]).no_return:
                 child.no_return = f"it depends on change {parent.id}, which will not return by itself"
                 barred.append(child)
@@ -269,6 +271,8 @@ def approved(state: State, change: Change) -> None:
     for earlier in map(state.changes.__getitem__, sorted(alike | held, reverse=True)):
         if _is_replaced(earlier, change, is_held=earlier.id in held) and not earlier.no_return:
             earlier.no_return = f"its work has been approved again since, as change {change.id}"
+            if earlier.commit == change.commit and (appeal := state.appeals.get(earlier.id)) and appeal.tree:
+                appeal.approved_again_as = change.id
             _bar_children(state, earlier)
 
 

@@ -52,6 +52,8 @@ class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
     parents: dict[int, int | None] = field(default_factory=dict)
     # The changes that wait for it in that way.
     children: list[int] = field(default_factory=list)
+    # The change as which somebody has approved its very commit again. Those follow that after an overturn.
+    approved_again_as: int | None = None
     # Its tree has passed often enough, its proof has lapsed, or all its parents have returned.
     is_won: bool = False
 

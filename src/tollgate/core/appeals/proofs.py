@@ -29,6 +29,17 @@ class Wanted(NamedTuple):
     wake_at: float | None
 
 
+def _since_last_doubt(order: Order) -> Order:
+    """Nobody waits, so a control that fails alike begins the counts anew, as a red main does in the queue.
+
+    What speaks for the change stays.
+    """
+    since = max((each.ended_index for each in order.failed_alike(order.controls)), default=0)
+    tries = [each for each in order.tries if each.state != "failed" or each.started_index > since]
+    without = [each for each in order.controls if each.state != "passed" or each.started_index > since]
+    return Order(order.state, tries, without, order.own, has_one_diff=True) if since else order
+
+
 class PendingProof:
     def __init__(self, state: State, change: Change, appeal: Appeal) -> None:
         self._state, self._change, self._appeal = state, change, appeal
@@ -38,7 +49,8 @@ class PendingProof:
         if suspect := state.candidates.get(appeal.suspect or 0):
             tries[:0] = filter(self._has_the_same_diff, state.chain_builds(suspect))
             without[:0] = filter(self._has_the_same_diff, controls.of(state, suspect))
-        self._order = Order(state, tries, without, tries, has_one_diff=True)
+        self._order = _since_last_doubt(Order(state, tries, without, tries, has_one_diff=True))
+        self._hung = [each for each in tries if each.reason == "timeout"]
         # The verdict cites a build that ran as the queue's do.
         self._failed = [each for each in self._order.failures if not each.is_uncached]
 
@@ -66,8 +78,7 @@ class PendingProof:
         )
         if any(c.broken or c.tree not in (None, self._appeal.tree) for c in of_tree):
             return CANT_BE_BUILT
-        hung = [each for each in self._order.tries if each.reason == "timeout"]
-        return ONLY_SLOW if hung and controls.was_only_slow(state, hung[-1]) else ""
+        return ONLY_SLOW if self._hung and controls.was_only_slow(state, self._hung[-1]) else ""
 
     def wanted(self, now: float, *, is_cramped: bool) -> Wanted:
         if (rested_at := self._rested_at(now)) > now:

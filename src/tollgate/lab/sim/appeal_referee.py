@@ -114,8 +114,15 @@ class AppealReferee:
             self.overturn(failed)
             return
         fallen = self._parents[failed] & self._verdicts.keys()
-        promise(2, fallen and fallen <= self.returned_as.keys(), f"{what} without its parents")
-        self._parents[approval["id"]].update(self.returned_as[each] for each in fallen)
+        successors = [self.returned_as.get(each) or self._approved_again(each) for each in fallen]
+        promise(2, fallen and all(successors), f"{what} without its parents")
+        self._parents[approval["id"]].update(filter(None, successors))
+
+    def _approved_again(self, change: int) -> int | None:
+        """Of one whose verdict was overturned: the next approval of its commit."""
+        commit = self._approvals[change]["commit"]
+        later = (id for id, each in self._approvals.items() if id > change and each["commit"] == commit)
+        return next(later, None) if change in self.overturned else None
 
 
 def _work_of(approval: Json) -> list[tuple[str, object]]:
