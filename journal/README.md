@@ -34,6 +34,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [three-kinds-of-job](three-kinds-of-job.md): Every file by default, two keys, and no debts
 - [overturned-verdicts](overturned-verdicts.md): Building a failed tree again, and what returns when its verdict was wrong
 - [verdict-first](verdict-first.md): Failing a suspect before its full proof, so that nobody waits for that
+- [wrong-first-verdicts](wrong-first-verdicts.md): How often a good change fails before its proof, per million changes
 - [lucky-passes](lucky-passes.md): How many passes make up for a failure, and what a retry inherits
 - [outages](outages.md): How a canary of main tells a short outage from broken changes, and holds new builds
 - [three-hangs](three-hangs.md): Three hangs in a pool of one build
