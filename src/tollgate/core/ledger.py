@@ -11,7 +11,7 @@ from tollgate.base.errors import TollgateError
 from tollgate.core import records as r
 from tollgate.core.apply import apply
 from tollgate.core.effects import Assemble, Dispatch, Effect, Release
-from tollgate.core.model import Base, Build, BuildKind, Candidate, Reason
+from tollgate.core.model import Base, Build, BuildKind, Candidate, Reason, ShardResult
 from tollgate.core.rules import RuleViolation
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, proof
@@ -37,6 +37,11 @@ def _failed_anywhere(builds: Iterable[Build]) -> set[str]:
     return {test for test, count in machines.items() if count > AVOIDED_MACHINES}
 
 
+def _went_on(build: Build, result: ShardResult) -> bool:
+    named_at = (each.seconds for each in build.symptoms if each.test and each.shard == result.shard)
+    return 2 * min(named_at, default=result.seconds) < result.seconds
+
+
 _OF_A_BUILD = (r.Planned, r.Started, r.SymptomSeen, r.ShardEnded, r.BuildEnded)
 
 
@@ -48,6 +53,8 @@ class Ledger:
         self.effects: list[Effect] = []
         # How many workers the live builds hold or wait for.
         self.workers_wanted = sum(map(_workers_wanted, state.live()))
+        # Whether a shard has run on long after it named a failed test. It only times the starts of a proof.
+        self.job_goes_on = False
         # The planner names a change here, and any news of that one's builds or controls clears it.
         self.quiet_change: int | None = None
         # How many records have told of the end of a probe for a partner, or of one of its shards.
@@ -96,7 +103,8 @@ class Ledger:
             case r.Started():
                 self.unplaced.pop(record.build, None)
             case r.ShardEnded():
-                self.workers_wanted -= not self.state.builds[record.build].is_spare
+                self.workers_wanted -= not (build := self.state.builds[record.build]).is_spare
+                self.job_goes_on |= _went_on(build, record.result)
             case r.BuildEnded():
                 self.workers_wanted -= _workers_wanted(build := self.state.builds[record.build])
                 self._subjects.pop(build.id, None)

@@ -43,7 +43,8 @@ class Starts(NamedTuple):
 class ShortStarts:
     """For a suspect with no veto."""
 
-    def __init__(self, order: Order, now: float, spares: int) -> None:
+    def __init__(self, order: Order, now: float, spares: int, *, job_goes_on: bool = False) -> None:
+        self._job_goes_on = job_goes_on
         self._order, self._now, self._spares = order, now, spares
         self._failures, self._passed = order.failures, order.passed_controls
         lengths = [order.state.trend.median_run_seconds, *(each.seconds for each in self._passed[:1])]
@@ -144,7 +145,7 @@ class ShortStarts:
         outlasting = [each for each in self._live if self._age(each) >= longest]
         if any(each.silent_index for each in outlasting):
             later = [math.inf]
-        elif any(each.named_at for each in outlasting):
+        elif self._job_goes_on or any(each.named_at for each in outlasting):
             later = [max(oldest, each) for each in LATE_ENDS]
         else:
             later = [oldest + each * max(1 - oldest, GAP) for each in UNKNOWN_ENDS]
