@@ -109,16 +109,18 @@ class Looks:
                 yield 1 + len(entry.looks[kind]) // 2
                 continue
             batch = batches.setdefault(shards, [])
-            if batch and entry.column - batch[0].column >= tuning.batch[kind]:
+            if batch and entry.column - batch[0].column >= _largest_batch(round, kind, batch[0]):
                 if not self._send(round, kind, batch, shards):
                     return
                 yield WORK_OF_A_SCOUT * 8
                 batch.clear()
             batch.append(entry)
             yield 2
+        # Whoever asks for a thin chain would rather save workers.
+        run = round.job.run * (1 if tuning.own_builds else 1.5)
         for shards, batch in batches.items():
             is_only_look = kind == SURVEY and not batch[0].looks[FIRST]
-            gather = tuning.gather[kind and not is_only_look] * round.job.run
+            gather = tuning.gather[kind and not is_only_look] * run
             # Larger batches take fewer scouts for each change.
             gather *= 2 if round.is_thin else 1
             if not 0 <= now - min(map(wanting.__getitem__, batch)) < gather:
@@ -161,15 +163,7 @@ class Looks:
         """False: not now."""
         state = round.planner.state
         batch = [each for each in batch if each.queued]
-        dealt = (
-            pools(
-                batch,
-                len(batch[0].looks[kind]),
-                4 if kind == SURVEY and batch[0].looks[FIRST] else 2,
-            )
-            if batch
-            else []
-        )
+        dealt = pools(batch, len(batch[0].looks[kind]), _most_each(round, kind, batch[0])) if batch else []
         if kind == FIRST and round.job.is_blind and len(batch) >= 4:
             dealt = grid(batch)
         base = self._base(round, kind, batch[0]) if batch else state.root
@@ -260,6 +254,18 @@ class Looks:
             if place > after and (tip := round.planner.extend(tip, changes[place])).broken:
                 return None
         return tip
+
+
+def _most_each(round: Round, kind: int, first: Entry) -> int:
+    """How many scouts may hold one change. With more, a batch takes fewer, and each holds more breaks."""
+    if kind == SURVEY and first.looks[FIRST]:
+        return 4
+    # If a shard names every failed test, only a compile error hides another break.
+    return 3 if round.is_thin and round.job.names_all else 2
+
+
+def _largest_batch(round: Round, kind: int, first: Entry) -> int:
+    return round.tuning.dense_batch if _most_each(round, kind, first) == 3 else round.tuning.batch[kind]
 
 
 def pools(batch: Sequence[Entry], deal: int, most_each: int) -> list[list[Entry]]:
