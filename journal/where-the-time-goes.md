@@ -49,3 +49,7 @@ Of the workers' busy time, 43% went to chain builds that passed, 31% to scouts, 
 
 **Why the last were last: they waited for others.** There is hardly a long tail, with 8 minutes from the 90% to the last. Nearly every change had passed, and then stood behind the proof of another's failure. That is 33 of the mean's 41 minutes over the limit. No host was busy, though the day ran 30 times too fast, and all the machinery's delays add up to a few real seconds.
 So the thing to change is how changes wait for each other, and not what the machines do.
+
+## With the verdict first
+
+The second question for separate machines is whether the [verdict that comes first](verdict-first.md) holds at the largest size. On `target` it starts about a dozen builds for each of several hundred suspects, and keeps their proofs going afterwards. One machine [has never played that day to its end](target-on-machines.md), so this takes the smallest layout that did then.
