@@ -172,6 +172,10 @@ def test_sweep():
     assert "0 of 1 days were bad" in run("benchmarks.sweep", "--seeds", "2", "2", "--jobs=1")
 
 
+def test_time_spent():
+    assert "The floor" in run("benchmarks.time_spent", "simulated", "smoke", "--jobs=1")
+
+
 def test_tails():
     assert "minutes of the tail" in run("benchmarks.tails", "smoke", "--seeds=1", "--jobs=1")
 
