@@ -3,8 +3,9 @@
     python -m benchmarks.failover --queued 10000 --workers 16000
 
 It runs real processes, with etcd and fake jobs. Merging is paused until the moment of the kill, with a pass
-waiting, so that a merge is due at once. New builds are due too, since others keep ending. The limit for both
-is the lease. Each kill prints one line of JSON, with seconds from the kill to the first record of each kind.
+waiting, so that a merge is due at once. Builds keep ending, and one more change is approved just then.
+The limit for the first build and the first merge is the lease. Each kill prints one line of JSON, with the
+seconds from the kill to the first record of each kind.
 """
 
 import asyncio
@@ -95,7 +96,7 @@ async def last_index(client: Client) -> int:
 
 async def until_a_merge_is_due(client: Client) -> None:
     async with asyncio.timeout(PATIENCE_SECONDS):
-        while (await client.get("/v1/changes", limit=1))["changes"][0]["phase"] != "passed":
+        while (await client.get("/v1/changes", limit=1))["changes"][0]["phase"] not in ("passed", "failing"):
             await asyncio.sleep(1)
 
 
@@ -112,7 +113,7 @@ async def phases(client: Client, index: int, killed_at: float) -> dict[str, floa
     return took
 
 
-async def kill_the_leader(cluster: LocalCluster, watch_seconds: float) -> dict[str, float]:
+async def kill_the_leader(cluster: LocalCluster, newcomer: str, watch_seconds: float) -> dict[str, float]:
     leader, manifest = await cluster.leader(), cluster.manifest
     async with Client(
         [url for url in manifest.api if url != leader.url], manifest.token, None, 120
@@ -127,8 +128,10 @@ async def kill_the_leader(cluster: LocalCluster, watch_seconds: float) -> dict[s
         await asyncio.sleep(ends - 1 - time.time())
         cluster.send([leader], signal.SIGKILL)
         killed_at = time.time()
+        await client.request("POST", "/v1/changes", {"commit": newcomer, "key": newcomer})
+        acknowledged = round(time.time() - killed_at, 2)
         await asyncio.sleep(watch_seconds)
-        took = await phases(client, index, killed_at)
+        took = await phases(client, index, killed_at) | {"acknowledged": acknowledged}
         await client.call("POST", "/v1/pause", {"reason": "to keep a pass waiting"})
     await cluster.start([leader])
     print_json({"queued": status["queued"], "running": status["builds_running"], **took})
@@ -139,11 +142,11 @@ async def play(folder: Path, workload: Workload, speed: float, kills: int) -> li
     cluster, commits = make_gate(folder, workload, speed)
     async with cluster, cluster.client(patience=PATIENCE_SECONDS) as client:
         await client.call("POST", "/v1/pause", {"reason": "to keep a pass waiting"})
-        await approve(client, commits)
+        await approve(client, commits[:-kills])
         took = []
-        for _ in range(kills):
+        for newcomer in commits[-kills:]:
             await asyncio.sleep(SETTLE_SECONDS)
-            took.append(await kill_the_leader(cluster, SETTLE_SECONDS / 10))
+            took.append(await kill_the_leader(cluster, newcomer, SETTLE_SECONDS / 10))
         return took
 
 

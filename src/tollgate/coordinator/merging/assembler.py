@@ -231,7 +231,7 @@ class Assembler:
                     break
             ends = {each.id for each in wanted} | (plans.keys() - {step.parent for step, _ in plans.values()})
             for step, plan in plans.values():
-                if step.id in ends or _is_landmark(step) or self._is_awaited(step):
+                if step.id in ends or _is_landmark(step) or self._is_awaited(step) or self._lands_soon(step):
                     to_save.add(plan)
             await self._merger.make([plan for _, plan in plans.values()], to_save)
             made = {id for id, (_, plan) in plans.items() if plan.future.tree}
@@ -257,6 +257,11 @@ class Assembler:
                 break
         changes = (self._state.changes.get(each.change or 0) for each in steps.values())
         self._merger.read_ahead([each.commit for each in changes if each])
+
+    def _lands_soon(self, candidate: Candidate) -> bool:
+        """A new leader's first landing would merge each of its steps again, behind thousands of others."""
+        is_near = candidate.depth <= self._state.root.depth + MOST_AT_ONCE
+        return is_near and bool(candidate.builds) and self._may_land(candidate)
 
     def _is_awaited(self, candidate: Candidate) -> bool:
         return bool(candidate.builds) and any(b.state == "waiting" for b in self._state.builds_of(candidate))

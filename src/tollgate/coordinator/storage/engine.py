@@ -39,7 +39,7 @@ RETRY_SECONDS = 0.2
 REST_FACTOR = 4
 LONGEST_REST_SECONDS = 0.2
 # Less at first, since a new policy must read every build before it can plan one.
-FIRST_SECONDS, FIRST_REST_FACTOR = 5.0, 0.5
+FIRST_SECONDS, FIRST_REST_FACTOR = 10.0, 0.5
 EFFECTS_AT_ONCE = 100
 # While a pause has times, the clock is read this often, since it may be set at any moment.
 CLOCK_SECONDS = 1.0

@@ -33,7 +33,7 @@ _Page = list[tuple[int, bytes]]
 LEAST_PAGE, MOST_PAGE = 100, 5000
 CHECK_SECONDS = 1.0
 # A snapshot reads the whole state again, which would hold up a new leader's first builds and merges.
-FIRST_CHECKS_SKIPPED = 5
+FIRST_CHECKS_SKIPPED = 10
 RECORDS_BETWEEN_SNAPSHOTS = 5000
 CHANGES_PER_BATCH = 100
 FAULT_REST_SECONDS = 10.0

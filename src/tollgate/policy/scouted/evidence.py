@@ -116,7 +116,8 @@ class Evidence:
             entry = entries.get(main.change)
             return self._landed & (2 << entry.column - self.first) - 1 if entry else 0
         # It came from outside, which makes the policy anew. Yet an earlier policy may have landed more on it.
-        for change, child in main.children.items():
+        # Thousands of scouts may stand on the present main, and none of those has landed.
+        for change, child in () if main.id == self._state.root.id else main.children.items():
             if self._state.candidates[child].landed:
                 return (
                     self._landed & (1 << entries[change].column - self.first) - 1 if change in entries else 0
