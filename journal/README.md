@@ -37,6 +37,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [wrong-first-verdicts](wrong-first-verdicts.md): How often a good change fails before its proof, per million changes
 - [lucky-passes](lucky-passes.md): How many passes make up for a failure, and what a retry inherits
 - [outages](outages.md): How a canary of main tells a short outage from broken changes, and holds new builds
+- [ordinary-days](ordinary-days.md): What held up the slowest changes once verdicts were quick, and where worker time goes
 - [three-hangs](three-hangs.md): Three hangs in a pool of one build
 - [two-clocks](two-clocks.md): The order of two ends, across a failover
 - [hung-main](hung-main.md): How long a hung build of main may take

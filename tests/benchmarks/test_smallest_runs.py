@@ -295,3 +295,9 @@ def test_fleet():
 def test_github_points():
     figures = json.loads(run("benchmarks.github_points", "--minutes=0.06", "--pace=600", SYNC_SECONDS=1))
     assert figures["points each"] > 0 and not figures["limits breached"]
+
+
+def test_outage_days():
+    assert "with a good change failed: 0" in run(
+        "outage_days", "named", "--seeds=1", "--minutes=3", "--jobs=1"
+    )

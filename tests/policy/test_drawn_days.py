@@ -10,10 +10,6 @@ from benchmarks.pools import Day
 from tollgate.lab.sim import Simulation, sim_config
 from tollgate.lab.workloads.workload import Workload, read_workload
 
-LATE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="306 minutes: see journal/lucky-passes.md"
-)
-
 
 @pytest.mark.parametrize(("name", "is_declared"), [("old-narrow-pass", False), ("cancelled-proof", True)])
 def test_the_clock_never_stands_still(name, is_declared):
@@ -33,9 +29,7 @@ def test_the_clock_never_stands_still(name, is_declared):
     [
         pytest.param(Day(False, 4, 0.05, 0.08, 1), 220, id="a pool of four builds affords the plain proof"),
         pytest.param(Day(True, 50, 0.4, 0.08, 2), 205, id="an idle pool proves several verdicts at once"),
-        pytest.param(
-            Day(True, 32, 0.4, 0.2, 1), 295, id="many breaks are not taken for one sweeping one", marks=LATE
-        ),
+        pytest.param(Day(True, 32, 0.4, 0.2, 1), 295, id="many breaks are not taken for one sweeping one"),
     ],
 )
 def test_the_slowest_wait_of_a_plain_day(day, minutes):

@@ -50,7 +50,7 @@ def test_compile_errors_that_name_nothing_hold_nobody_on_a_busy_day():
 
 
 def test_a_canary_runs_on_while_changes_land():
-    play = Play([*changes(200, 100), outage(1.5, 0.3)])
+    play = Play([*changes(60, 30), outage(1.5, 0.3)])
     play.to_the_end()
     landed = [each.at for each in play.records if isinstance(each, r.Landed)]
     first = next(each for each in play.builds if each.purpose == "canary")

@@ -64,9 +64,12 @@ class ControlPlanner:
     def start_round(self, suspect: Candidate, priority: int, copies: int | None) -> None:
         state = self._state
         ahead, change = state.candidates[suspect.parent or 0], state.changes[suspect.change or 0]
-        ended = [each for each in controls.of(state, suspect) if each.state in ("passed", "failed")]
+        own = controls.of(state, suspect)
+        ended = [each for each in own if each.state in ("passed", "failed")]
         is_in_doubt = change is state.awaited and change.id in state.doubt.failing
-        if is_in_doubt or (ended and all(each.state == "failed" for each in ended)):
+        # One flake among controls that run side by side must not triple each later round.
+        has_failed = ended and all(each.state == "failed" for each in ended)
+        if is_in_doubt or (has_failed and sum(each.may_pass for each in own) < COPIES_IN_DOUBT - 1):
             copies = COPIES_IN_DOUBT
         why, base = f"runs the tests of change {change.id} without it", diffs.base_for(state, suspect)
         for _ in range(copies or 1 + bisect_left(COPY_AT, self.holds_up(suspect))):

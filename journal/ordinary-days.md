@@ -1,0 +1,1 @@
+# The last minutes of ordinary and hard days
