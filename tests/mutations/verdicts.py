@@ -55,7 +55,7 @@ LISTED = {
     ],
     ("core/verdicts/proof.py", "tests/stories/test_control_rules.py"): [
         ("the full proof takes many runs", " or any(lacking(order)) or", " or"),
-        ("a doubt calls for more failures", " + MORE_FAILURES * doubts", ""),
+        ("a doubt calls for more failures", " + MORE_FAILURES * doubted", ""),
         ("so does a test that has flaked", "UNSTEADY) if share else 0", "UNSTEADY) if False else 0"),
     ],
     ("core/state.py", "tests/stories/test_endings.py"): [
@@ -74,7 +74,7 @@ LISTED = {
     ],
     ("core/verdicts/proof.py", "tests/stories/test_hangs_in_turn.py"): [
         ("a good tree's hang calls for the long proof", " or HUNG in state.good_runs", ""),
-        ("so does a control's failure", "if _doubts(order) or", "if"),
+        ("so does a control's failure", "if doubts(order) or", "if"),
     ],
     ("core/verdicts/tally.py", LUCK): [
         ("a new failure takes two passes", "1 if _is_known_flake(each, flaky) else", "1 if True else"),

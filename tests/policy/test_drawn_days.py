@@ -27,7 +27,7 @@ def test_the_clock_never_stands_still(name, is_declared):
 @pytest.mark.parametrize(
     ("day", "minutes"),
     [
-        pytest.param(Day(False, 4, 0.05, 0.08, 1), 220, id="a pool of four builds affords the plain proof"),
+        pytest.param(Day(False, 4, 0.05, 0.08, 1), 220, id="a pool of four builds affords the full proof"),
         pytest.param(Day(True, 50, 0.4, 0.08, 2), 205, id="an idle pool proves several verdicts at once"),
         pytest.param(Day(True, 32, 0.4, 0.2, 1), 295, id="many breaks are not taken for one sweeping one"),
     ],

@@ -2,7 +2,6 @@ from collections import Counter
 
 import pytest
 
-from tests.simulation import schedule
 from tests.simulation.appeals import Appeals
 from tests.simulation.early_verdicts import EarlyVerdicts
 from tests.simulation.large_pool import LargePool, SmallestLargePool
@@ -13,7 +12,6 @@ from tests.stories.story import Story
 
 SEEDS = 200
 SEEDS_PER_TEST = 50
-SEED_OF_FOUR_HANGS = 9
 # A schedule that no longer reaches these has lost its bite.
 LANDMARKS = (
     *("landed", "landing_cancelled", "arrived", "archived", "promoted", "withdrawn", "voided", "key_added"),
@@ -23,9 +21,9 @@ LANDMARKS = (
 LARGE_LANDMARKS = ("proved in the storm", "failed early", "upheld", "rejected for timeout")
 
 
-def play(policy, first, kind=Simulation, option="", but=()):
+def play(policy, first, kind=Simulation, option=""):
     seen = Counter[str]()
-    for seed in sorted({*range(first, first + SEEDS_PER_TEST)} - {*but}):
+    for seed in range(first, first + SEEDS_PER_TEST):
         try:
             seen += simulate(seed, policy, kind)
         except Exception as error:
@@ -69,19 +67,7 @@ def test_they_hold_in_the_smallest_large_pool(policy, seed):
 
 @pytest.mark.parametrize("policy", ["scouted", "hostile"])
 def test_they_hold_when_lost_shards_run_again_alone(policy):
-    but = [SEED_OF_FOUR_HANGS] if policy == "hostile" else []
-    assert play(policy, 0, MovedShards, "--moves", but)["shard_moved"] > SEEDS_PER_TEST / 5
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each hang's proof takes over two timeouts")
-def test_a_queue_with_four_hangs_drains_in_time():
-    simulate(SEED_OF_FOUR_HANGS, "hostile", MovedShards)
-
-
-def test_it_keeps_every_promise_and_does_drain_later(monkeypatch):
-    """That expected failure would also hide a breach, or a queue that never drains."""
-    monkeypatch.setattr(schedule, "CALM_ROUNDS", 2 * schedule.CALM_ROUNDS)
-    assert simulate(SEED_OF_FOUR_HANGS, "hostile", MovedShards)["rejected for timeout"]
+    assert play(policy, 0, MovedShards, "--moves")["shard_moved"] > SEEDS_PER_TEST / 5
 
 
 @pytest.mark.parametrize("policy", POLICY_NAMES)

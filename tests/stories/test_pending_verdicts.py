@@ -132,14 +132,21 @@ def test_failing_controls_delay_the_proof_and_queue_nothing(gate):
 
 
 def test_a_service_that_keeps_flapping_confirms_nothing(begin):
-    """It fails every build of the tree, and every fourth control."""
+    """It fails every build of the tree, and every second control."""
     gate = begin(named=False)
-    gate.is_down = lambda build: build in gate.builds("+-B")[::4]
+    gate.is_down = lambda build: build in gate.builds("+-B")[::2]
     lose_all_builds(gate)
     gate.goes_on(60 * RUN)
     assert gate.change("B").confirmation == "pending"
     gate.is_down = lambda build: False
     assert until_settled(gate, runs=30).confirmation == "confirmed"
+
+
+def test_a_suite_that_merely_flakes_does_not_keep_the_proof_from_ending(begin):
+    gate = begin(named=False)
+    gate.is_down = lambda build: build in gate.builds("+-B")[3::5]
+    lose_all_builds(gate)
+    assert until_settled(gate, runs=20).confirmation == "confirmed"
 
 
 def lose_all_builds(gate):

@@ -20,6 +20,8 @@ from tollgate.core.verdicts.trial import Trial
 OUT_OF_TIME = "its proof could not be completed within a day"
 CANT_BE_BUILT = "merging it again no longer gives the tree that failed"
 ONLY_SLOW = "a build that passed has since been as silent as the one that was stopped"
+# With fewer passed controls than this for each that fails alike, those are hardly flakes.
+PASSES_PER_FLAKE = 2
 
 
 class Wanted(NamedTuple):
@@ -30,11 +32,13 @@ class Wanted(NamedTuple):
 
 
 def _since_last_doubt(order: Order) -> Order:
-    """Nobody waits, so a control that fails alike begins the counts anew, as a red main does in the queue.
+    """Nobody waits, so while a service may be flapping, each control that fails alike begins the counts anew.
 
-    What speaks for the change stays.
+    What speaks for the change stays. A suite that merely flakes must not keep the proof from ending.
     """
-    since = max((each.ended_index for each in order.failed_alike(order.controls)), default=0)
+    struck = order.failed_alike(order.controls)
+    may_flap = order.passes or PASSES_PER_FLAKE * len(struck) > len(order.passed_controls)
+    since = max((each.ended_index for each in struck if may_flap), default=0)
     tries = [each for each in order.tries if each.state != "failed" or each.started_index > since]
     without = [each for each in order.controls if each.state != "passed" or each.started_index > since]
     return Order(order.state, tries, without, order.own, has_one_diff=True) if since else order

@@ -95,7 +95,7 @@ class Rebuilds:
         for id in self._overdue if may_start else ():
             if id not in self._live and self._pending.get(id, math.inf) <= now:
                 self._start_for_verdict(id, 1, is_cramped=is_cramped)
-        if may_start and self._rest_until <= now < crowded_at:
+        if may_start and now < crowded_at:
             # A pool with room for one build has no reserve.
             reserve = min(int(self._reserve * workers), max(0, workers - self._shards))
             self._start_some(free_workers - reserve, is_cramped=is_cramped)
@@ -217,10 +217,12 @@ class Rebuilds:
 
     def _start_some(self, free_workers: int, *, is_cramped: bool) -> None:
         room = min(MOST_STARTS, (free_workers - self._held) // self._shards)
-        for id, due in self._pending.items():
+        is_resting = self._ledger.now < self._rest_until
+        # People wait for a pending verdict, so its proof rests only while the queue may want its workers.
+        for id, due in () if is_resting and self._state.queue else self._pending.items():
             if room > 0 and due <= self._ledger.now:
                 room -= self._start_for_verdict(id, room, is_cramped=is_cramped)
-        for waiting in (self._trying, self._opening):
+        for waiting in () if is_resting else (self._trying, self._opening):
             while waiting and room > 0:
                 if self._lacks_a_build(id := next(iter(waiting))):
                     self._start(id, "rebuild")

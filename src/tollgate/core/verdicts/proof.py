@@ -60,11 +60,11 @@ def mostly_hangs(order: Order) -> bool:
 def lacking(order: Order) -> tuple[int, int]:
     """How many more failures of a suspect that has failed, and passes without it, the full proof takes."""
     failures, least = order.failures, _least(order)
-    hangs, doubts = mostly_hangs(order), _doubts(order)
-    to_fail = min(max(least, TIMEOUTS if hangs else FAILURES) + MORE_FAILURES * doubts, MOST_FAILURES)
+    hangs, doubted = mostly_hangs(order), doubts(order)
+    to_fail = min(max(least, TIMEOUTS if hangs else FAILURES) + MORE_FAILURES * doubted, MOST_FAILURES)
     if hangs_in_turn(order):
         to_fail = TIMEOUTS_IN_TURN
-    to_pass = min(max(least, PASSES) + doubts, MOST_PASSES)
+    to_pass = min(max(least, PASSES) + doubted, MOST_PASSES)
     return max(0, to_fail - times_begun(failures)), max(0, to_pass - times_begun(order.passed_controls))
 
 
@@ -94,7 +94,7 @@ def hangs_in_turn(order: Order) -> bool:
     state, failures = order.state, order.failures
     if any(each.reason != "timeout" for each in failures) or HUNG in state.good_runs:
         return False
-    if _doubts(order) or untried_machine(order):
+    if doubts(order) or untried_machine(order):
         return False
     tries = [*failures, *(each for each in order.tries if each.state == "running")]
     return all(
@@ -138,7 +138,7 @@ def _share_of_flakes(state: State, cause: str) -> float:
     return max(*lately, min(SHARE_OF_A_FLAKE * state.flaky_tests.get(cause, 0), 0.5))
 
 
-def _doubts(order: Order) -> int:
+def doubts(order: Order) -> int:
     """The suspect's passes, and the controls that failed as it did."""
     return len(order.passes) + len(order.failed_alike(order.controls)) * bool(order.passed_controls)
 

@@ -74,7 +74,8 @@ class Trial:
             return self._next_turn()
         is_likely = control or (in_a_hurry and self.has_failed_again and not self._is_in_doubt())
         run = control.seconds if control else state.trend.median_run_seconds
-        gap = CLOSE_GAP if has_copies else ROUND_GAP
+        # One doubt may be a flake. With more, haste would only crowd the failures into one bad spell.
+        gap = CLOSE_GAP if has_copies and proof.doubts(order) <= 1 else ROUND_GAP
         return self._with_round(needs, gap * run, SPARES * (in_a_hurry and has_room)) if is_likely else needs
 
     def needs_for_four_steps(self, *, is_cramped: bool) -> Needs:
