@@ -59,12 +59,8 @@ def alike(others: Iterable[Build], failures: Sequence[Build], flaky: Container[s
     named = Counter(test for each in failures for test in each.named_at)
     recurring = {test for test, count in named.items() if count > 1}
     are_known = 2 * sum(not recurring.isdisjoint(each.named_at) for each in failures) > len(failures)
-
-    def has_another_cause(build: Build) -> bool:
-        is_explained = are_known or all(test in flaky for test in build.named_at)
-        return bool(named and build.named_at) and recurring.isdisjoint(build.named_at) and is_explained
-
-    return [each for each in failed if not has_another_cause(each)]
+    unlike = [each for each in failed if are_known and each.named_at and recurring.isdisjoint(each.named_at)]
+    return [each for each in failed if each not in unlike]
 
 
 class Tally(NamedTuple):
