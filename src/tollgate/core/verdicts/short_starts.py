@@ -25,7 +25,7 @@ CONTROL_GAP, LONGEST = 0.2, 1.6
 # More builds start, so far apart, while it is this likely that none will fail after a control's pass.
 LATE_GAP, MOST_RISK = 0.05, 0.02
 # Each must have this chance of failing late enough. Any build is lost or straggles with the other.
-LEAST_CHANCE, SPOILT = 0.4, 0.1
+LEAST_CHANCE, SPOILT = 0.75, 0.1
 # Until a build has failed: when one may, as shares of the time that is left, and if its job goes on.
 UNKNOWN_ENDS, LATE_ENDS = (0.1, 0.3, 0.5, 0.7, 0.9), (0.8, 0.87, 0.93, 0.97, 1.02)
 # Failures that have come at much the same time may still vary by these factors.

@@ -15,6 +15,8 @@ COPIES_SHARE = 0.5
 # So many builds of one tree that can no longer pass are replaced while they run.
 SPOILT_COPIES = 4
 CONTROL_COPIES, SUSPECT_COPIES = 3, 2
+# While the policy is wary, a less likely suspect's proof waits for its own builds to fail.
+PROVED_FROM = 0.9
 # Beside reading one build.
 WORK_OF_A_SUSPECT = 150
 CARRIES = "Its pass will also carry the changes just ahead"
@@ -42,9 +44,9 @@ class Chain:
 
     def _is_ready(self, entry: Entry) -> bool:
         tuning = self._tuning
-        return entry.likely >= tuning.build_at[0] or (
-            entry.likely >= tuning.build_late_at
-            and entry.change.approved_at < self._planner.now - self._job.run
+        early, late = tuning.wary_at if self._round.is_wary else (tuning.build_at[0], tuning.build_late_at)
+        return entry.likely >= early or (
+            entry.likely >= late and entry.change.approved_at < self._planner.now - self._job.run
         )
 
     def _hopeful(self, candidate: Candidate) -> list[Build]:
@@ -191,7 +193,8 @@ class Chain:
             copies = self._copies(entry) if entry.likely * entry.chance >= 0.5 else 1
             if planner.is_large:
                 copies = min(copies, CONTROL_COPIES)
-            planner.suspect(candidate, self._priority(entry), copies + late, is_likely=True)
+            is_likely = entry.chance > PROVED_FROM or not self._round.is_wary
+            planner.suspect(candidate, self._priority(entry), copies + late, is_likely=is_likely)
             # Its proof begins at its first failure, so that must not straggle. The core starts the rest.
             has_failed = any(each.reason and not each.excused for each in state.chain_builds(candidate))
             wanted = 0 if has_failed else min(self._copies(entry), SUSPECT_COPIES)

@@ -122,7 +122,7 @@ class Looks:
             is_only_look = kind == SURVEY and not batch[0].looks[FIRST]
             gather = tuning.gather[kind and not is_only_look] * run
             # Larger batches take fewer scouts for each change.
-            gather *= 2 if round.is_thin else 1
+            gather *= 2 if round.is_thin and not round.is_wary else 1
             if not 0 <= now - min(map(wanting.__getitem__, batch)) < gather:
                 self._send(round, kind, batch, shards)
 
@@ -137,7 +137,9 @@ class Looks:
             return None
         if entry.likely >= UNSCOUTED_FROM and entry.column < round.window_end:
             return None
-        if kind == FIRST and entry.masks <= round.tuning.only_look_masks:
+        # Where tests are shuffled, a survey shows a break soon enough for short runs to find it.
+        is_needless = round.job.has_short_runs and round.job.names_vary and not round.job.is_deep
+        if kind == FIRST and (is_needless or entry.masks <= round.tuning.only_look_masks):
             return None
         evidence, whole = round.evidence, set[int]()
         for build in entry.looks[kind]:

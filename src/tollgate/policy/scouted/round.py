@@ -18,6 +18,8 @@ KNOWN_FROM = 0.8
 FEW_CHANGES = 32
 # In runs. Most doubts are settled this soon, by builds that were already running.
 SETTLES_WITHIN = 0.06
+# Of changes in the queue.
+WARY_FROM = 128
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,11 @@ class Round:
     horizon: int
 
     @cached_property
+    def is_wary(self) -> bool:
+        """Whether the line is long and settles late, so that many proofs would be begun in vain."""
+        return self.job.names_vary and self.line.end - self.line.head >= WARY_FROM
+
+    @cached_property
     def is_thin(self) -> bool:
         """Whether to build only what landing needs. A busy pool must keep room for proofs and restarts."""
         line, tuning = self.line, self.tuning
@@ -40,7 +47,8 @@ class Round:
         in_a_run = max(
             2 * line.approved_since(self.planner.now - self.job.run / 2), (line.end - line.head) / 2
         )
-        return not tuning.own_builds or in_a_run > tuning.thin_from * self.planner.capacity + FEW_CHANGES
+        is_heavy = in_a_run > tuning.thin_from * self.planner.capacity + FEW_CHANGES
+        return is_heavy or self.is_wary or not tuning.own_builds
 
     @cached_property
     def survey_masks(self) -> float:

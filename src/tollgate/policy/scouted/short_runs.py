@@ -19,7 +19,7 @@ IN_PLACE, ALONE = (
     "It tries a failed test on this change alone, and decides nothing",
 )
 # For one wave of one hunt: the places that it tries, and the changes that it tries alone.
-PLACES, MOST_ALONE = 24, 12
+PLACES, MOST_ALONE = 12, 6
 MOST_TESTS = 10
 WORTH_A_WAVE = 0.1
 # In a shorter queue, the changes' own builds tell as much.

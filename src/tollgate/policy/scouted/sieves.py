@@ -23,7 +23,7 @@ AIMED_AT = 0.95
 # So many sieves share a tree, which saves merges.
 PER_TREE = 4
 # Doubts that spread over more places get plain prefixes, which need no merge.
-WIDEST = 64
+WIDEST = 160
 # A sieve that holds less of the doubt than this is cancelled.
 USELESS_BELOW = 0.04
 # At least this share of them are in place, since the culprit may only have lacked another change.

@@ -54,6 +54,8 @@ class Tuning:
     own_build_at: float = 0.3
     # With workers to spare, for a change that has waited a run.
     build_late_at: float = 0.05
+    # In place of the first of `build_at`, and of the last, while the policy `is_wary`.
+    wary_at: tuple[float, float] = (0.5, 0.3)
     # Other futures are built too, if they are this likely and a probe would end after a wait of so many runs.
     future_at: float = 0.08
     futures_after: float = 1.1
