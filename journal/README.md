@@ -55,6 +55,8 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [slower-days](slower-days.md): Where small and middling pools were slower than release 0.4.0, and the floor without test names
 - [late-doubts](late-doubts.md): Partners, other futures, and what else set the slowest 1% of waits
 - [hunts](hunts.md): The default policy: one hunt for each failure, for 4,000 approvals an hour
+- [joint-hunts](joint-hunts.md): Weighing all the tests of a defect together, in a shuffled job
+- [nameless-failures](nameless-failures.md): Why a job that names no tests stays at twice the floor
 - [short-runs-as-hints](short-runs-as-hints.md): Finding where a test begins to fail, by runs of that test alone
 - [deep-queues](deep-queues.md): Keeping a queue of thousands from starting again
 - [remaining-misses](remaining-misses.md): Which misses of the wait are the price of the proof, and five that were not

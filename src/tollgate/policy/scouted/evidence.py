@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from tollgate.core.model import HUNG, MAX_SYMPTOMS, Build, Candidate
 from tollgate.core.state_view import StateView
-from tollgate.policy.scouted.job import ABORTED, MANY, UNNAMED, Job
+from tollgate.policy.scouted.job import ABORTED, MANY, UNNAMED, Job, is_a_test
 from tollgate.policy.scouted.line import Entry, Line
 
 Floats = NDArray[np.floating]
@@ -30,6 +30,8 @@ SURELY_REACHED = 0.85
 KEPT_FOR = 16
 # A chain build that is cancelled this early in a run has been replaced, and says next to nothing.
 TOO_SHORT = 0.3
+# Joint hunts read so many failures of each shard.
+FIRST_FAILURES = 2
 COLUMNS_PER_SHIFT = 256
 # The changes of a tree are remembered at every so-manieth depth, for so many trees.
 MILESTONE, MOST_TREES = 16, 20_000
@@ -232,7 +234,9 @@ class Evidence:
         reach, failures = _shown(build, row, job.run)
         for failure in () if job.names_all else failures:
             reach[failure.shard] = min(SURELY_REACHED * failure.seconds, reach[failure.shard])
-        if job.names_scatter and (rare := [each for each in failures if _is_rare(each, job)]):
+        if job.is_joint:
+            failures = _first_failures(failures, reach)
+        elif job.names_scatter and (rare := [each for each in failures if _is_rare(each, job)]):
             # The first stands for them all, and hides any other such break.
             failures = [each for each in failures if each not in rare]
             failures.append(Failure(build, row, MANY, rare[0].shard, rare[0].seconds, stopped=1))
@@ -368,6 +372,18 @@ def product(left: Floats, right: Floats) -> Floats:
 
 def _bytes(bits: int) -> NDArray[np.uint8]:
     return np.frombuffer(bits.to_bytes(-(-bits.bit_length() // 8), "little"), np.uint8)
+
+
+def _first_failures(failures: list[Failure], reach: list[float]) -> list[Failure]:
+    """A few of each shard, which then counts as stopped in `reach`. More would mostly repeat them."""
+    kept, counts = [], [0] * len(reach)
+    for failure in failures:
+        if counts[failure.shard] < FIRST_FAILURES or not is_a_test(failure.sign):
+            kept.append(failure)
+            counts[failure.shard] += 1
+            if counts[failure.shard] == FIRST_FAILURES:
+                reach[failure.shard] = min(SURELY_REACHED * failure.seconds, reach[failure.shard])
+    return kept
 
 
 def _is_rare(failure: Failure, job: Job) -> bool:

@@ -64,14 +64,13 @@ class Job:
         self.names_scatter = traits.sweeping.value > SCATTERED_FROM
         # Most defects name no test, so one is hard to tell from another.
         self.is_blind = traits.broken_signs.get(UNNAMED, 0) > self._broke / 2
+        is_shuffled = self.shuffled > 0.5 and not self.is_blind
         # Each shard stops at whichever failed test comes first, so one defect goes by several names.
-        self.names_vary = (
-            self.shuffled > 0.5
-            and not (self.names_all or self.is_blind)
-            and traits.further_signs.value > VARIED_FROM
-        )
-        # Its failures are then weighed together, unless short runs can tell them apart.
-        self.is_joint = self.names_vary and not (self.has_short_runs or is_deep)
+        stops_at_any = is_shuffled and not self.names_all and traits.further_signs.value > VARIED_FROM
+        # The failures of such a job are weighed together, unless short runs can tell them apart.
+        is_hard = (stops_at_any and not self.has_short_runs) or (is_shuffled and self.names_scatter)
+        self.is_joint = is_hard and not is_deep
+        self.names_vary = stops_at_any or self.is_joint
         self.is_deep = is_deep
         # By step of age: that a change is yet to show a break, to stop a given shard, and to be withdrawn.
         moments, stops = ([each[part] for each in traits.shows.values()] for part in (0, 1))
@@ -79,6 +78,11 @@ class Job:
         self.masks = self._later(moments, stops, 1 / shards, self.breaks)
         gone = traits.withdrawn_after
         self.leaving = self._later(gone, [1.0] * len(gone), 1, traits.withdrawals.value)
+
+    @property
+    def way_of_reading(self) -> tuple[bool, ...]:
+        """If it changes, the failed builds must be read again."""
+        return self.names_scatter, self.names_all, self.is_joint
 
     def _later(
         self, seconds: Sequence[float], weights: Sequence[float], guess: float, rate: float

@@ -138,7 +138,11 @@ class Looks:
         if entry.likely >= UNSCOUTED_FROM and entry.column < round.window_end:
             return None
         # Where tests are shuffled, a survey shows a break soon enough for short runs to find it.
-        is_needless = round.job.has_short_runs and round.job.names_vary and not round.job.is_deep
+        is_needless = (
+            round.job.names_vary
+            and round.job.has_short_runs
+            and not (round.job.is_joint or round.job.is_deep)
+        )
         if kind == FIRST and (is_needless or entry.masks <= round.tuning.only_look_masks):
             return None
         evidence, whole = round.evidence, set[int]()

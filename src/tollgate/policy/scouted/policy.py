@@ -224,7 +224,7 @@ class Scouted:
         state, evidence = self._state, self.evidence
         unread, self._unread = self._unread, {}
         before = self._round.job if self._round else job
-        if (before.names_scatter, before.names_all) != (job.names_scatter, job.names_all):
+        if before.way_of_reading != job.way_of_reading:
             unread |= dict.fromkeys(failures[0].build.id for failures in evidence.failures.values())
         yield from evidence.make_room(len(unread))
         for build in filter(None, map(evidence.build, unread)):

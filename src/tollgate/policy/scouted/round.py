@@ -37,7 +37,7 @@ class Round:
     @cached_property
     def is_wary(self) -> bool:
         """Whether the line is long and settles late, so that many proofs would be begun in vain."""
-        return self.job.names_vary and self.line.end - self.line.head >= WARY_FROM
+        return self.job.names_vary and not self.job.names_all and self.line.end - self.line.head >= WARY_FROM
 
     @cached_property
     def is_thin(self) -> bool:

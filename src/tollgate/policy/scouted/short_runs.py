@@ -111,7 +111,7 @@ class ShortRuns:
 
 
 def serves(round: Round, hunt: Hunt) -> bool:
-    is_narrow = is_a_test(hunt.anchor.sign) and not hunt.finding.pattern.is_broad
+    is_narrow = is_a_test(hunt.anchor.sign) and not (hunt.finding.pattern.is_broad or hunt.is_joint)
     can_focus = round.job.has_short_runs and hunt.anchor.shard in round.planner.focusing_shards
     is_worth_it = len(round.planner.state.queue) >= LEAST_QUEUED
     return is_narrow and can_focus and is_worth_it and not hunt.needs_whole_runs
