@@ -28,7 +28,9 @@ class Lab:
             id: Change(id=id, commit="c", key="k", approved_at=0, place=id) for id in range(1, count + 1)
         }
         root = Candidate(id=1, parent=None, change=None, depth=0)
-        self.state = state = SimpleNamespace(changes=changes, queue=list(changes), candidates={1: root})
+        self.state = state = SimpleNamespace(
+            changes=changes, queue=list(changes), candidates={1: root}, root=root
+        )
         self.traits = Traits(passes=[RUN], spreads=[0.7 if shuffled else 0.0] * 20, moves=[False] * 20)
         self.line, self.builds = Line(state, ()), []
         self.evidence = Evidence(state, self.line, 1)

@@ -172,7 +172,7 @@ class Trial:
 
     def _next_round_at(self, gap: float) -> float:
         builds = (*self._order.tries, *self._controls)
-        last = max(each.planned_at for each in builds)
+        last = max(builds, key=lambda each: each.id).planned_at
         # A clock that went back must not put it off.
         if last > self._now or not any(each.live for each in builds):
             return self._now
