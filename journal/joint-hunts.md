@@ -55,4 +55,14 @@ These are seeds 1 to 4, unless a row says otherwise. Other work landed between r
 | A pass that holds nearly all changes ahead clears a pair. | A near partner is missing from half of the sieves, so those cleared the culprit. | Only a pass that lacks nothing does. A day of 13 close pairs ended in 5 runs, not 7. |
 | The culprit has the fewest silent builds. | Its partner was blamed and left out. Every later build then spoke for the culprit, and one day stood still for hours. | Each likely culprit is also tried as the partner of a later change. |
 
-RESULTS
+## A job that goes on
+
+`real-suite` goes on after a failure, and a defect fails a median of 13 tests. Blame took all rare names of a build for one symptom, so its pairs hid behind each other. Joint hunts now read the first two failures of each shard.
+
+| Seeds 1 and 2 | Pairs: median, worst | p99 ÷ floor | Median ÷ floor | Runs per change |
+| --- | --- | --- | --- | --- |
+| One symptom for all rare names | 30, 84 | 1.54 | 1.45 | 2.84 |
+| Joint hunts, with a wary and thin chain | 16, 39 | 1.13 | 1.24 | 1.93 |
+| **Joint hunts, with the usual chain** | 14, 38 | 1.09 | 1.19 | 2.55 |
+
+We kept the last, since it is quicker and gives more changes a commit of their own.
