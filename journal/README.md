@@ -19,7 +19,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [jobs-that-run-everything](jobs-that-run-everything.md): Two ways for a job to escape the made base
 - [proof-of-a-verdict](proof-of-a-verdict.md): The runs that fail a change, and what they cost
 - [one-rule](one-rule.md): The rule that every verdict meets, and the proof that must end
-- [ladder](ladder.md): A proof that overlaps its runs, in large pools
+- [ladder](ladder.md): A proof that overlapped its runs, in large pools, until 0.7.0
 - [cost-of-a-proof](cost-of-a-proof.md): What ladders share, their slowest cases, and the smallest pool that has them
 - [short-runs](short-runs.md): A proof by runs of the one failed test, and why it was removed
 - [small-pools](small-pools.md): Hangs and short runs in a small pool

@@ -106,7 +106,8 @@ def test_each_kind_of_suspect_counts_for_its_share_of_changes():
 
 
 def test_a_flapping_service_does_not_keep_a_good_change_from_passing():
-    assert count(WORLDS["flapping"], DEFAULT, range(40), "plain").undecided == 0
+    """On about one day in fifty, the service is down so much that no build of the change passes."""
+    assert count(WORLDS["flapping"], DEFAULT, range(400), "plain").undecided <= 12
 
 
 def test_controls_that_wait_after_losses_do_not_multiply_the_deciding_builds():
