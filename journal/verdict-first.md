@@ -51,11 +51,11 @@ Under the default settings a ladder would only have served a suspect with a veto
 
 | `confirm_first` | With ladders | Without |
 | --- | --- | --- |
-B6ROWS
+| `field`, seeds 1 to 5 | 98, 142, 2.28 | 99, 147, 2.46 |
 | `real-going`, seeds 1 and 2 | 125, 154, 2.35 | 128, 165, 2.59 |
 | `quiet`, seeds 1 to 10 | 35, 108, 1.95 | 35, 103, 2.21 |
 
-The aim was to stay within 5 minutes of p99, with no more wrong verdicts. These are confirmed wrong verdicts in a million good suspects, from `python -m benchmarks.wrong_verdicts --group failures`, with what was seen in brackets.
+The aim was to stay within 5 minutes of p99, with no more wrong verdicts. `field` and `quiet` do that, and `real-going` missed by 6 minutes on its two seeds. These are confirmed wrong verdicts in a million good suspects, from `python -m benchmarks.wrong_verdicts --group failures`, with what was seen in brackets.
 The later column also has the outage canary, which came at the same time.
 
 | Trouble | Large pool, ladders | Now | Small pool, proof first | Now |

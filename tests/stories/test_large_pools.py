@@ -195,6 +195,18 @@ def test_a_verdict_follows_soon_after_any_upset(gate, upset, after):
     is_failed_soon(gate)
 
 
+def test_a_clock_that_goes_back_does_not_multiply_a_trials_builds(gate):
+    gate.approve("B", effect="breaks")
+    gate.approve("C")
+    gate.until(lambda: any(each.state == "passed" for each in gate.builds("-B")))
+    move_the_clock(gate, -DAY)
+    first = gate.world.state.next_build
+    for build in gate.world.state.live():
+        gate.planner.cancel(build, "its workers are wanted elsewhere")
+    is_failed_soon(gate)
+    assert gate.world.state.next_build - first < 30
+
+
 @pytest.mark.parametrize("effect", ["breaks", "hangs"])
 def test_a_verdict_follows_a_red_spell_that_began_once_the_proof_was_complete(begin, effect):
     gate = begin(named=False)

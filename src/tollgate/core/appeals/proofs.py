@@ -107,6 +107,6 @@ class PendingProof:
         if len(in_vain) < 2:
             return now
         rest = min(REST_PER_ROUND * len(in_vain), 1) * usual_run_seconds(self._state)
-        ended_at = max(each.ended_at or 0 for each in in_vain)
+        ended_at = max(in_vain, key=lambda each: each.ended_index).ended_at or 0
         # A clock that went back must not put it off.
         return ended_at + rest if ended_at <= now else now
