@@ -33,6 +33,7 @@ async def test_good_changes_land_and_a_broken_one_fails(site, ci, policy, max_bu
     for name in ("a", "broken", "c"):
         await site.approve(site.host.change(name))
     assert await ci.finish(1, 2, 3) == ["merged", "tests", "merged"]
+    assert not (await site.change(2)).failed_early
 
 
 async def test_a_pass_needs_every_named_check_on_that_very_commit(site, ci):

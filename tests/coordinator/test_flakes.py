@@ -8,6 +8,7 @@ import pytest
 from tests.coordinator.test_catalog import EmptyStore
 from tests.policy.traffic import Play, changes
 from tests.stories.story import Story
+from tests.stories.timed import LARGE, SMALL, TimedStory
 from tollgate.base.config import Job
 from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import HistoryQueries
@@ -45,7 +46,7 @@ async def test_a_flake_costs_the_builds_on_top_and_the_second_try(history):
 
 def fail_by_flakes() -> Story:
     """A fails after 100 and 300 seconds, and six times at its verdict, after 600. B and C stay queued."""
-    gate = Story("classic")
+    gate = Story("classic", confirm_first=True)
     gate.approve(*"ABC")
     for seconds in (100, 200):
         gate.wait(seconds)
@@ -75,6 +76,15 @@ async def test_flakes_that_fail_a_good_change_are_listed_once_its_retry_passes(h
     assert (flake.proven, flake.same_tree_passed) == (True, 8)
     assert (flake.wasted_runs, flake.worker_seconds) == (10, 2 * (3 * 100 + 200))
     assert flake.wait_seconds == 700 + 2 * 100
+
+
+@pytest.mark.parametrize("workers", [SMALL, LARGE])
+async def test_the_failures_that_prove_a_pending_verdict_are_no_flakes(history, workers):
+    gate = TimedStory("scouted", workers=workers)
+    gate.approve("B", effect="breaks")
+    gate.approve("C")
+    gate.finish()
+    assert gate.change("B").failed_early and (await history(gate).flakes(10)).flakes == []
 
 
 async def test_a_test_that_flakes_in_a_changes_controls_is_listed(history):

@@ -40,10 +40,8 @@ class Story:
         runs_named_tests: bool | None = None,
         rerun_lost_shards: bool = False,
         forks_early: bool = False,
-        confirm_first: bool = True,
         **queue: Any,
     ) -> None:
-        """A story that is told build by build has the full proof first, unless it says otherwise."""
         config = Config(
             repo=Repo(url="origin", **repo or {}),
             jobs=(
@@ -56,9 +54,7 @@ class Story:
                     rerun_lost_shards=rerun_lost_shards,
                 ),
             ),
-            queue=Queue(
-                policy=policy if isinstance(policy, str) else "classic", confirm_first=confirm_first, **queue
-            ),
+            queue=Queue(policy=policy if isinstance(policy, str) else "classic", **queue),
         )
         self.world = World(config, POLICIES[policy] if isinstance(policy, str) else policy, workers, machines)
         self.origin, self.workers = self.world.origin, self.world.workers
@@ -326,8 +322,23 @@ class Story:
     def the_end(self) -> None:
         """The referee checked the promises at every step. Now all must have ended, and no worker be held."""
         self.settle()
+        if self.world.referee.pending.open:
+            self._fail_the_proofs()
         for _ in range(1000):
             if not (rebuilds := self.rebuilds):
                 break
             self.shard_ends(rebuilds[0], rebuilds[0].unfinished[0], "failed")
         self.world.check_drained()
+
+    def _fail_the_proofs(self) -> None:
+        """Each tree with a pending verdict goes on failing, and its controls pass."""
+        for _ in range(4 * MOST_FAILURES):
+            self.wait(600)
+            for run in list(self.workers.runs):
+                build = self.world.state.builds[run.build]
+                if run in self.workers.runs and build.job_kind == "main":
+                    self.passes(run)
+                elif run in self.workers.runs:
+                    self.shard_ends(run, run.unfinished[0], "failed")
+            if not self.world.referee.pending.open:
+                return

@@ -236,6 +236,9 @@ def test_a_change_that_hangs_half_its_runs_is_not_cleared_though_the_queue_stops
             gate.approve(f"C{number}")
             gate.passes(*gate.workers.runs)
     assert failed.confirmation == "confirmed" and score(gate) < 0
+    # Such stops end no round, so only the deadline ends this appeal.
+    gate.wait(DAY + THRESHOLDS.appeal_grace_seconds)
+    assert failed.id not in gate.world.state.appeals and failed.confirmation == "confirmed"
 
 
 def test_a_lost_rebuild_is_repeated_but_not_for_ever(gate):

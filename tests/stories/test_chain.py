@@ -42,6 +42,7 @@ def test_one_failed_shard_at_the_head_cancels_all_behind_it_at_once(gate):
     gate.expect(merged="BC", failed="A")
 
 
+@pytest.mark.confirm_first
 def test_a_failure_in_the_middle_waits_for_its_verdict_and_spares_those_ahead(gate):
     gate.approve(*"ABC")
     gate.fails("AB")
@@ -53,6 +54,7 @@ def test_a_failure_in_the_middle_waits_for_its_verdict_and_spares_those_ahead(ga
     assert gate.runs == 11
 
 
+@pytest.mark.confirm_first
 def test_a_change_that_failed_on_a_failing_one_gets_a_fresh_build(gate):
     gate.approve(*"ABC")
     gate.fails("AB")
@@ -66,6 +68,7 @@ def test_a_change_that_failed_on_a_failing_one_gets_a_fresh_build(gate):
     assert gate.runs == 22
 
 
+@pytest.mark.confirm_first
 def test_a_second_failed_shard_restarts_nothing(gate):
     gate.approve(*"ABC")
     run = gate.run("A")
@@ -77,6 +80,7 @@ def test_a_second_failed_shard_restarts_nothing(gate):
     assert gate.runs == 12
 
 
+@pytest.mark.confirm_first
 def test_the_window_bounds_the_chain_and_follows_the_verdicts(begin):
     gate = begin(window_start=2, window_floor=1, window_ceiling=2)
     gate.approve(*"AB")
@@ -105,6 +109,7 @@ def test_a_child_that_fails_with_its_parent_shrinks_the_window_again_as_in_zuul(
     assert gate.window == 2
 
 
+@pytest.mark.confirm_first
 def test_the_window_shrinks_once_and_before_the_rebuild_while_a_verdict_waits_for_main(begin):
     gate = begin(window_start=6, window_floor=1)
     gate.approve(*"ABCDEF")
@@ -117,6 +122,7 @@ def test_the_window_shrinks_once_and_before_the_rebuild_while_a_verdict_waits_fo
     gate.play()
 
 
+@pytest.mark.confirm_first
 def test_a_build_that_a_shrunken_window_left_outside_survives_a_restart(begin):
     gate = begin(window_start=4, window_floor=1, window_divisor=3)
     gate.approve(*"ABCD")

@@ -266,6 +266,7 @@ def test_so_does_a_job_that_hangs_now_and_then(gate, struck):
 
 
 @pytest.mark.parametrize("first", ["first", None])
+@pytest.mark.confirm_first
 def test_so_do_flakes_that_strike_another_test_each_time(gate, first):
     ends(gate, start(gate, "AB"), "failed", first)
     ends(gate, control(gate, "AB"))
@@ -287,6 +288,7 @@ def test_so_does_one_that_has_often_failed_good_trees(gate):
     assert 8 < failures_to_convict(gate, "AB", "coin") <= proof.UNSTEADY
 
 
+@pytest.mark.confirm_first
 def test_the_rounds_of_a_plain_proof_begin_apart(gate):
     fail(gate, start(gate, "AB"))
     fail(gate, suspect(gate, "AB"))

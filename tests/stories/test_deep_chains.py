@@ -3,7 +3,8 @@
 import pytest
 
 from tests.stories.test_proposals import flaked, passed, withdraw_the_rest
-from tollgate.core import ledger
+from tests.stories.timed import RUN, TimedStory
+from tollgate.core import ledger, planner
 from tollgate.core.policy import Idle
 
 
@@ -48,6 +49,21 @@ def test_a_new_leader_cancels_the_rest(voided):
     voided.world.step()
     voided.fail_over()
     assert voided.builds("ABCDEF")[0].state == "cancelled"
+
+
+def test_a_trial_with_no_news_is_worked_out_again_only_after_a_while(monkeypatch):
+    monkeypatch.setattr(planner, "RESTS_FROM", 1)
+    gate, looks, trial = TimedStory(Idle), [], planner.Trial
+    gate.approve("B", effect="breaks")
+    gate.starts("B")
+    gate.until_on_trial("B")
+    monkeypatch.setattr(planner, "Trial", lambda *given: looks.append(1) or trial(*given))
+    gate.world.step()
+    assert not looks
+    gate.world.time += 0.05 * RUN
+    gate.world.step()
+    assert looks
+    gate.until(lambda: gate.planner.is_proven(gate.tree("B")))
 
 
 def test_a_policy_that_hears_of_excused_builds_is_not_made_anew(begin):

@@ -254,6 +254,7 @@ def test_livelock__only_the_bad_change_and_the_later_of_a_pair_fail(begin, polic
     assert gate.runs <= 7 * 6
 
 
+@pytest.mark.confirm_first
 def test_worthless_builds_keep_running__a_failure_frees_every_worker_behind_it(begin):
     gate = begin(workers=156, shards=4, window_start=39)
     gate.approve(*"ABC", *(f"D{number}" for number in range(36)))

@@ -3,7 +3,8 @@
 import pytest
 
 from tests.stories.timed import FAILS_AT, RUN, SHARDS, SMALL, TICK, TimedStory
-from tollgate.core.verdicts.proof import FAILURES, PASSES
+from tollgate.core.policy import Idle
+from tollgate.core.verdicts.proof import FAILURES, MOST_PASSES, PASSES
 
 
 def busy_gate(policy: str = "classic") -> TimedStory:
@@ -53,3 +54,14 @@ def test_after_a_red_spell_the_proof_does_not_wait_for_a_build_that_is_already_e
     gate.until(lambda: not gate.paused)
     gate.goes_on(FAILS_AT + 2 * TICK)
     assert slow and gate.planner.failures(gate.tree("B"))
+
+
+@pytest.mark.parametrize("confirm_first", [False, True])
+def test_controls_that_hang_on_a_change_ahead_do_not_pile_up(confirm_first):
+    gate, counts = TimedStory(Idle, confirm_first=confirm_first), []
+    gate.approve("B", effect="hangs")
+    gate.approve("C", "D")
+    gate.accuses("BC")
+    gate.each_tick = lambda: counts.append(sum(each.live for each in gate.builds("-C")))
+    gate.goes_on(10 * RUN)
+    assert 0 < max(counts) <= MOST_PASSES

@@ -7,12 +7,14 @@ from tests.stories.timed import HUNG_AT, LARGE, RUN, SHARDS, SMALL, TimedStory
 DAY = 86_400
 
 
-@pytest.fixture(params=["default", "confirm first"])
+@pytest.fixture(params=["default", "confirm first", "runs all tests"])
 def begin(request, policy):
     stories = []
 
     def begin_story(**settings):
-        stories.append(TimedStory(policy, confirm_first=request.param != "default", **settings))
+        settings["confirm_first"] = request.param == "confirm first"
+        settings["runs_all_tests"] = request.param == "runs all tests" and not settings.get("selective")
+        stories.append(TimedStory(policy, **settings))
         return stories[-1]
 
     yield begin_story
@@ -71,7 +73,7 @@ def test_outages_at_any_time_fail_nobody(begin, named, spells):
 def test_a_change_that_passes_one_run_in_five_fails(gate):
     gate.is_lucky = lambda build: build.attempt % 5 == 0
     gate.approve("B", effect="breaks")
-    gate.finish(runs=30)
+    gate.finish()
     gate.expect(failed="B")
 
 
@@ -296,11 +298,14 @@ def test_a_hang_that_always_loses_its_first_builds_gets_its_verdict(gate):
     is_failed_soon(gate)
 
 
-def test_many_suspects_all_get_their_verdicts(gate):
-    gate.approve(*(broken := "BCDEFGHIJKLMNOPQRSTU"), effect="breaks")
+def test_many_suspects_get_their_verdicts_and_leave_most_of_the_pool_to_the_queue(gate):
+    broken, held = "BCDEFGHIJKLMNOPQRSTU", []
+    gate.approve(*broken, effect="breaks")
     gate.approve("A")
+    gate.each_tick = lambda: held.append(sum(each.unfinished for each in gate.trial_builds))
     gate.finish(runs=2 * len(broken))
     gate.expect(merged="A", failed=broken)
+    assert 0 < max(held) < LARGE / 2
 
 
 # A job that tests only what changed.

@@ -84,7 +84,7 @@ def test_a_good_change_lands(kind, setting, pool):
 
 def with_another_behind(kind, outage, policy="scouted", *, is_suspected=False, **settings):
     """Returns whether A was failed for a while. Nobody acts, and it has no pull request."""
-    gate = Outage(policy, selective=kind.selective, **settings)
+    gate = Outage(policy, selective=kind.selective and "runs_all_tests" not in settings, **settings)
     gate.kind, gate.is_down_at = kind, lambda age: outage.start <= age < outage.stop
     gate.fails_otherwise = lambda build: is_suspected and build.attempt <= 2 and build.change == gate.ids["A"]
     gate.approve("A", "C")
@@ -94,11 +94,15 @@ def with_another_behind(kind, outage, policy="scouted", *, is_suspected=False, *
     return gate.change("A").state == "failed"
 
 
-@pytest.mark.parametrize("pool", POOLS)
+@pytest.mark.parametrize(
+    ("pool", "setting"),
+    [*((each, None) for each in POOLS), ("eight builds", "runs_named_tests"), ("large", "runs_all_tests")],
+)
 @pytest.mark.parametrize("kind", KINDS)
-def test_it_lands_in_the_end_though_a_verdict_may_come_before_its_proof(kind, pool):
+def test_it_lands_in_the_end_though_a_verdict_may_come_before_its_proof(kind, setting, pool):
+    settings = {setting: True} if setting else {}
     for offset, length in product((0, 20, 80, 120, 200), (15, 60, 150, 400, 900)):
-        with_another_behind(KINDS[kind], range(offset, offset + length), workers=POOLS[pool])
+        with_another_behind(KINDS[kind], range(offset, offset + length), workers=POOLS[pool], **settings)
 
 
 @pytest.mark.parametrize("confirm_first", [False, True])

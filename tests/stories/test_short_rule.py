@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.stories.timed import FAILS_AT, RUN, SHARDS, SMALL, TimedStory
+from tollgate.core import diffs
 from tollgate.core.model import Build, Symptom
 from tollgate.core.policy import Idle
 
@@ -73,6 +74,34 @@ def test_eight_failures_among_two_passed_controls_give_a_pending_verdict():
 )
 def test_nothing_less_will_do(withheld):
     assert not is_met(begin(), **withheld)
+
+
+@pytest.mark.parametrize("is_newer", [False, True])
+def test_a_control_on_a_newer_base_than_the_failures_does_not_count(is_newer):
+    gate = begin(selective=True, selects_tests=True)
+    state, older = gate.world.state, diffs.main_as_base(gate.world.state)
+    gate.lands("A")
+    gate.began, gate.world.gate.planner.suspect_head = gate.world.time, lambda head: None
+    newer = diffs.main_as_base(state)
+    gate.starts("C")
+    while gate.age < RUN + 14:
+        with patch.object(diffs, "base_for", return_value=older):
+            for _ in range(BUILDS_AT.count(gate.age)):
+                gate.starts("B")
+        with patch.object(diffs, "base_for", return_value=newer if is_newer else older):
+            for _ in range(CONTROLS_AT.count(gate.age)):
+                starts_control(gate, "B")
+        gate.tick()
+    assert gate.planner.is_proven(gate.tree("B")) != is_newer
+
+
+@pytest.mark.parametrize("upset", ["promote", "pushes_to_main"])
+def test_its_grounds_do_not_outlive_their_prefix(upset):
+    gate = begin()
+    assert is_met(gate)
+    gate.approve("D")
+    getattr(gate, upset)("D" if upset == "promote" else "X")
+    assert not gate.planner.is_proven(gate.tree("DAB" if upset == "promote" else "AB"))
 
 
 def test_the_failures_must_be_on_two_machines():

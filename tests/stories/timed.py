@@ -24,7 +24,7 @@ class TimedStory(Story):
     """It begins once "Z" has landed, so that the gate knows how long a run takes."""
 
     def __init__(self, policy: Any = "classic", *, workers: int = LARGE, named: bool = True, **settings: Any):
-        super().__init__(policy, workers=workers, shards=SHARDS, **{"confirm_first": False} | settings)
+        super().__init__(policy, workers=workers, shards=SHARDS, **settings)
         # What a job calls a test that it has failed.
         self.name_of: Callable[[Build, str], str | None] = lambda build, test: test if named else None
         # Whether the service fails a job of this build that asks now.

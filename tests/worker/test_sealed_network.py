@@ -194,6 +194,17 @@ async def test_a_job_reaches_a_services_unix_socket(tmp_path, monkeypatch, place
             assert await output_of(tmp_path, code, sealed=sealed) == "b'service'\n"
 
 
+async def test_a_job_reaches_a_new_unix_socket_in_a_listed_folder_at_its_first_try(tmp_path, monkeypatch):
+    with tempfile.TemporaryDirectory() as folder:
+        monkeypatch.setenv("HOME", folder)
+        code = f"print(), wait_for('{tmp_path}/made'), fetch('{folder}/db.sock', family=socket.AF_UNIX)"
+        job, output = start(tmp_path, python(code), Isolation(show=(Path(folder),)))
+        await until(lambda: output)
+        with service(f"{folder}/db.sock", socket.AF_UNIX):
+            (tmp_path / "made").touch()
+            assert await job == Verdict(True), output
+
+
 def reaching(path, tmp_path, marker):
     """Code that marks its start in `tmp_path`, and waits until a service at `path` says `marker`."""
     return f"""
