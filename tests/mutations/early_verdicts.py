@@ -12,6 +12,7 @@ LISTED = {
         ("they began apart", "max(starts) - min(starts) < SPREAD * self._run or ", ""),
         ("on two machines", " or len(machines) < MACHINES", ""),
         ("the first to begin are awaited", "if self._awaited() or ", "if "),
+        ("its controls run the same tests", "order.runs_all_of(c, f)", "True"),
         ("a pass is a veto", 'any(each.state == "passed" for each in whole)', "False"),
         ("so is a like control", "alike(ended, failures, flaky) or", ""),
         ("though it is excused", "if not each.excused or each.ended_index > since", "if not each.excused"),
@@ -43,6 +44,9 @@ LISTED = {
         ("proofs do not pile up", "not any(overdue_verdicts(state, bar.now))", "True"),
     ],
     ("core/planner.py", RULE): [("confirm_first holds", "config.queue.confirm_first or ", "")],
+    ("core/planner.py", "tests/ci/test_results.py"): [
+        ("a CI gets the full proof first", " or config.ci)", ")")
+    ],
     ("core/verdicts/proof.py", RULE): [("three failures are late", " or lacking_late(order) else", " else")],
     ("core/appeals/rebuilds.py", PENDING): [
         ("a pending verdict lapses", "while self._pending and self._lapses_at <= now:", "while False:"),

@@ -266,7 +266,6 @@ def test_so_does_a_job_that_hangs_now_and_then(gate, struck):
 
 
 @pytest.mark.parametrize("first", ["first", None])
-@pytest.mark.confirm_first
 def test_so_do_flakes_that_strike_another_test_each_time(gate, first):
     ends(gate, start(gate, "AB"), "failed", first)
     ends(gate, control(gate, "AB"))

@@ -1,5 +1,7 @@
 """A failure names the other changes that it is due to, and keeps its evidence."""
 
+import pytest
+
 from tollgate.core import records as r
 
 
@@ -37,6 +39,7 @@ def test_a_failed_parent_is_not_archived_before_its_children_have_ended(gate):
     assert gate.change("C").because_of == (gate.ids["A"], gate.ids["B"])
 
 
+@pytest.mark.confirm_first
 def test_what_a_policy_says_before_a_verdict_stays_only_if_it_came_true(gate):
     gate.approve(*"ABCD")
     a, b, c, d = map(gate.change, "ABCD")

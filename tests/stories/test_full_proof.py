@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.stories.timed import FAILS_AT, RUN, SHARDS, SMALL, TICK, TimedStory
+from tests.stories.timed import FAILS_AT, LARGE, RUN, SHARDS, SMALL, TICK, TimedStory
 from tollgate.core.policy import Idle
 from tollgate.core.verdicts.proof import FAILURES, MOST_PASSES, PASSES
 
@@ -65,3 +65,22 @@ def test_controls_that_hang_on_a_change_ahead_do_not_pile_up(confirm_first):
     gate.each_tick = lambda: counts.append(sum(each.live for each in gate.builds("-C")))
     gate.goes_on(10 * RUN)
     assert 0 < max(counts) <= MOST_PASSES
+
+
+@pytest.mark.parametrize("workers", [SMALL, LARGE])
+@pytest.mark.parametrize("confirm_first", [False, True])
+def test_a_clock_that_goes_back_neither_puts_the_rounds_off_nor_starts_them_at_once(workers, confirm_first):
+    def cost(seconds_back: float) -> tuple[float, int]:
+        gate = TimedStory(workers=workers, confirm_first=confirm_first)
+        gate.approve("B", effect="breaks")
+        gate.approve("C")
+        gate.until(lambda: any(each.state == "passed" for each in gate.builds("-B")))
+        gate.world.clock_offset -= seconds_back
+        age, first = gate.age, gate.world.state.next_build
+        for build in list(gate.world.state.live()):
+            gate.planner.cancel(build, "lost")
+        gate.until(lambda: is_failed(gate) and gate.change("B").confirmation == "confirmed")
+        return gate.age - age, gate.world.state.next_build - first
+
+    (seconds, builds), (usual_seconds, usual_builds) = cost(86_400), cost(0)
+    assert seconds < usual_seconds + RUN and builds < 2 * usual_builds
