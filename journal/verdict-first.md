@@ -72,8 +72,9 @@ We read three of those cases. In one, failed canaries did not count as doubts, a
 ## What went wrong on the way
 
 - **False doubts were the whole tail.** With about eight controls for each suspect, one of them often flakes, and each veto costs one or two hours. Three kinds of "alike" were too wide: a known flaky test that the suspect failed beside a steady one, any named flake beside a hang, and any named flake beside a defect that goes by several names. So was the pass of a single shard. A job that names no tests still has this cost.
+- **A day on real machines found another.** A short outage failed one control, with no name, 22 minutes after ten builds had all failed one named test. That veto held 7,000 changes for 44 minutes. Such a control is now no veto once a later build has failed that test again.
 - **One was too narrow.** A control that had since been excused did not veto, though it had failed while the eight builds ran.
-- **A flapping service got verdicts confirmed.** In the queue, failing controls turn main red, which begins a proof anew. Nothing did that after the verdict, and a small pool confirmed 7 wrong verdicts in 600. A failed control now begins the counts anew, which left 1 in 700. Doing so for every failed control kept a suite with 10% flakes from ever confirming. So it now takes a pass of the tree, or one failed control for every two that passed.
+- **A flapping service got verdicts confirmed.** In the queue, failing controls turn main red, which begins a proof anew. Nothing did that after the verdict, and a small pool confirmed 7 wrong verdicts in 600. A failed control now begins the counts anew, which left 1 in 700. Doing so for every failed control kept a suite with 10% flakes from ever confirming. Doing so once the tree had passed held a half-failing change for about 50 runs, as an independent, model-run tester found. So it now takes over one failed control for every two that passed.
 - **Three flakes after an outage beat the late failures**, since they ended before two earlier builds could pass.
 - A proof's builds that stayed in a crowded pool made the gate wake at once, over and over.
 - A child's ending on the origin was not pending with its parent's, and a child did not return if its parent's author had approved the same commit again.

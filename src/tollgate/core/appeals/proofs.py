@@ -37,7 +37,7 @@ def _since_last_doubt(order: Order) -> Order:
     What speaks for the change stays. A suite that merely flakes must not keep the proof from ending.
     """
     struck = order.failed_alike(order.controls)
-    may_flap = order.passes or PASSES_PER_FLAKE * len(struck) > len(order.passed_controls)
+    may_flap = PASSES_PER_FLAKE * len(struck) > len(order.passed_controls)
     since = max((each.ended_index for each in struck if may_flap), default=0)
     tries = [each for each in order.tries if each.state != "failed" or each.started_index > since]
     without = [each for each in order.controls if each.state != "passed" or each.started_index > since]
