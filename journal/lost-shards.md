@@ -37,5 +37,17 @@ A result already counted only from the shard's seat, so changing the seat voids 
 `python -m benchmarks.policies table spot --seeds 1-6 --each-seed`, without and with `--rerun-lost-shards`, gave a p50 of 67 and 64, a p99 of 119.0 and 118.5, and 2.65 runs in both.
 
 I expected a clear gain, and there is none that these days can show: one seed's p99 moves by -63 to +30 minutes. The scheduler packs a build onto one machine, so a preemption seldom leaves a shard to save.
-And in a busy queue the next pass carries a lost build's change anyway. What is left is the plain arithmetic for a quiet queue with wide builds: one shard's work in place of all. That was not measured.
-It does not shorten that build's wait either, unless the lost shard is a short one.
+And in a busy queue the next pass carries a lost build's change anyway. What is left is the plain arithmetic for a quiet queue with wide builds: one shard's work in place of all.
+
+## Wide builds in a quiet queue
+
+The option was to be deleted unless it showed a gain, so we measured that case: `python -m experiments.lost_shards 601 630 --wide` plays `quiet` with 32 shards and the preemptions of `spot`. Each figure is the median of 30 days, and then the mean.
+
+| What is lost | Lost shard | p50 | p99 | Runs per change |
+| --- | --- | --- | --- | --- |
+| Machines of ten | Whole rebuild | 35, 36 | 70, 73 | 1.86, 2.02 |
+| | Runs again alone | 35, 36 | 68, 71 | 1.87, 1.99 |
+| Single workers | Whole rebuild | 46, 52 | 109, 118 | 2.50, 2.64 |
+| | Runs again alone | 46, 49 | 98, 113 | 2.17, 2.40 |
+
+So it stays. Where each worker is a machine of its own, it saves about a tenth of the worker time, and 5 to 10% of the slowest wait, which is within these days' noise. Where machines hold ten workers, it gains nothing.

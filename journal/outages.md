@@ -1,11 +1,54 @@
 # Short outages of the test system
 
+    python -m benchmarks.outage_days named --seeds 1-50
+    python -m benchmarks.outage_days nameless --seeds 1-20 --without canaries
+
 ## The problem
 
 A short outage failed every build that began in it, and each was started again at once. Every such failure then called for two passes, made suspects of good changes, and could spoil a proof.
-Two rounds of failed controls made main red, which threw away every proof that was under way. With an outage every 1.3 runs, no verdict came at all (K50).
+Two rounds of failed controls made main red, which threw away every proof that was under way. With an outage every 1.3 runs, two verdicts took over ten runs (K50).
 
-## The design
+An earlier prototype, which was not ours, found that outages cost 30 to 80 minutes even with free proofs. That was mostly the debts, which are gone: with free proofs and no other change, ten days of `outages` had a median p99 of 1.03 times the floor.
+With the short rule the first four days had 2.0, and a fifth did not end in four minutes of simulation. So what an outage spoils today is the verdicts.
 
-When three builds fail early and alike, the core sends a *canary*: a build of main that runs only until it has got past that moment. If it fails too, so did a tree that has passed before, and no queued change can be the cause.
-The failures of that spell are then excused, and new builds wait until a later canary gets past. `core/verdicts/outages.py` has the rule, and `outage_watch.py` the canaries and the hold.
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| The policy holds its own builds after four early failures with no change in common, as that prototype did | Not built. The core would go on starting controls into the outage. Two compile errors in one batch also look just so, and at 4,000 approvals an hour one comes every two minutes. |
+| Find main red sooner | Not built. A red main replaces the policy, and excuses every running build, so each proof begins again. |
+| **The core sends a canary of main, and holds builds only once that has failed** | Chosen. No queued change can fail it, so compile errors hold nobody, with or without names. It serves every policy, and every build of the core's own. It costs one more round of failures before the hold. |
+
+## The rule
+
+`core/verdicts/outages.py` has the rule, and `outage_watch.py` the canaries and the hold.
+
+- Three builds that fail alike in the first 15% of a run start a canary. Alike means the same test, or no name and within a factor of two in time. A control that fails on main serves as well.
+- If main fails with them, those builds count as if they had never run. Unlike a red main's, they forgive no other failure, so an outage helps no unsteady change to land.
+- Builds are still planned, and wait in the ledger. Four canaries run, evenly spaced, and the first that gets past the failures ends the hold, about 2.5 minutes after the outage.
+- A canary outlives its main. On a busy day, main moves before any build of it could end.
+- A main that has not passed, or tests that only a suspect selects, show no outage. After half a run, or after six outages under one first change, main is found red as before.
+- A struck control still vetoes a quick verdict if it failed like one of the suspect's own failures. So does an outage during which all but two of those failures first showed.
+
+Later failures get no canary, since it would arrive after most outages have ended. Five days whose outages struck at 0.3 of a run had 1.00 to 1.20 times the floor with free proofs, by the older rule that excuses a row of like failures.
+
+## Measured
+
+MEASURED
+
+Each step was measured on seeds 1 to 5 of `outages`, on which we tuned. The figures are p99s in minutes, and the floors are 69, 76, 75, 78 and 84.
+
+| Step | p99 | Median over the floor |
+| --- | --- | --- |
+| The short rule as it first was, with canaries | 120, no end, 234, 172, 116 | 2.0 |
+| Its builds [start by a forecast](large-days.md), and a flake of a control no longer vetoes a hang | 136, 121, 95, 94, 137 | 1.58 |
+| A struck control vetoes only a suspect that failed like it | 87, 117, 90, 93, 97 | 1.20 |
+
+What is left is mostly hangs. A hang shows after 20 to 28 minutes, and its eight builds then take an hour, where the ideal gate has been running one since the approval.
+
+## What went wrong on the way
+
+- A story with a selective job never found main red. Its controls failed, the canary ran no tests and got past, and each round was a new outage. That gave the last two limits above.
+- We first let any nameless failure of a control veto. Each outage then sent every suspect in the queue to the full proof, which took 108 minutes in one trace.
+- The veto for failures inside an outage first asked for all of them. But the failure that made the suspect is nearly always earlier, so it never applied.
+- We blamed outages for a day that took 362 minutes with its names removed. Its job was shuffled, moved its tests and failed only at its end, and we did not separate those causes. On a plainer nameless day, one of three seeds was slower without its outages than with them.

@@ -140,9 +140,10 @@ class Job(Section, frozen=True, kw_only=True):
     # It runs every test that its diff can affect, so it gets a real base and runs far fewer. It is off since
     # a choice by file names would land a broken change. Turn it on only if it follows dependencies.
     selects_tests: bool = False
-    # A shard whose worker is lost runs again alone, which saves the work of the build's other shards. It is
-    # off since a job that splits its tests anew on each run could then skip some, and pass. Turn it on if a
-    # shard's tests depend only on its number and the checkout. See journal/lost-shards.md.
+    # A shard whose worker is lost runs again alone. That saves a tenth of the worker time if builds span many
+    # machines that are preempted. It is off since a job that splits its tests anew on each run could then
+    # skip some, and pass. Turn it on if a shard's tests depend only on its number and the checkout. See
+    # journal/lost-shards.md.
     rerun_lost_shards: bool = False
     # It can run only the tests that it is asked for, and keeps no result of that in a remote cache. Culprits
     # are then found sooner. Unless `can_focus` sees that it is so, it is off, since a cache could replay such
