@@ -19,7 +19,14 @@ All figures are of seeds below 10, on which we tuned, and one late withdrawal mo
 
 ## Where it stands
 
-STANDS
+| Day | Seeds | p99 over the floor, median | Aim | Runs per change | Aim |
+| --- | --- | --- | --- | --- | --- |
+| `field` | 5 | 1.11 | 1.15 | 2.48 | 2.4 |
+| `peak` | 5 | 1.08 | 1.15 | 2.82 | 2.4 |
+| `quiet` | 20 | 1.13 | 1.25 | 1.99 | 2.6 |
+| `outages` | 5 | 1.20 | 1.4 | 2.70 | 2.9 |
+| `hard` | 5 | 1.34 | 1.35 | 3.34 | 2.8 |
+| `field-thaw` | 5 | 1.45 | 1.35 | 2.19 | 2.8 |
 
 ## Worker time on `peak`
 

@@ -39,6 +39,16 @@ def test_an_outage_holds_new_builds_and_counts_against_nobody(policy, test_names
     assert report.failed == 0 and report.wait_max * 60 < (0.4 + 0.15 + 1.1) * RUN
 
 
+def test_the_first_failures_of_an_outage_count_for_nothing_though_builds_beside_them_got_past():
+    spreads = Fault(at=1.95 * RUN, kind="sour", target="machine", share=0.4, seconds=0.05 * RUN)
+    play = Play([*changes(220, 100), spreads, outage(2, 0.3)], workers=2400)
+    play.to_the_end()
+    first = begun(play, 1.95, 2)
+    failed = [each for each in first if each.state == "failed"]
+    assert failed and any(each.state == "passed" and each.id > failed[0].id for each in first)
+    assert all(each.in_outage for each in failed)
+
+
 def test_compile_errors_that_name_nothing_hold_nobody_on_a_busy_day():
     broken = {n: Defect(test=f"build/{n}", at=0.05, kind="build") for n in (121, 122, 124, 126, 129, 133)}
     play = Play(changes(150, 100, broken), test_names=False, workers=2400)

@@ -8,6 +8,7 @@ all that start after it. But then one of those trees passes. Left standing, each
 make a suspect, and then be learnt as a flake.
 """
 
+import math
 from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
@@ -104,7 +105,10 @@ def _nothing_got_past(state: State, earlier: Build, later: Build) -> bool:
 
 
 def _struck_with_main(state: State, of_main: Build, now: float) -> list[Build]:
-    """Those that failed like it, and began before its end and after the last build that got further."""
+    """Those that failed like it, and began before its end and about when builds ceased to get further.
+
+    An outage does not reach all machines at one instant, so at its start some builds fail and some get past.
+    """
     seconds, newest = seconds_to_get_past(state, of_main), state.next_build - 1
     ids = range(newest, max(0, newest - state.thresholds.outage_neighbours), -1)
     builds = [
@@ -112,14 +116,16 @@ def _struck_with_main(state: State, of_main: Build, now: float) -> list[Build]:
     ]
     # A failure from long before may have been a change's own, though nothing has run since.
     since = (of_main.began_at or 0) - state.thresholds.early_within * state.trend.median_run_seconds
-    struck = []
+    struck, began_from = [], -math.inf
     for build in sorted(builds, key=lambda each: -each.started_index):
+        if (build.started_at or 0) < began_from:
+            break
         if fails_early(state, build) and build.failed_like(of_main):
             if (build.ended_at or 0) < since:
                 break
             struck.append(build)
         elif build.started_index < of_main.started_index and has_run_for(build, seconds, now):
-            break
+            began_from = max(began_from, (build.started_at or 0) - seconds)
     return struck
 
 
