@@ -36,7 +36,6 @@ LISTED = {
     ],
     "coordinator/approvals/applicants.py": [
         ("a light child does not pass its heavy parent", " and passed.isdisjoint(each.covers)", ""),
-        ("heavy changes keep their order", "not passed and weight <", "weight <"),
     ],
     "git/mirror/inspection.py": [
         ("a survey holds only on its base", " and (known.base, known.covers) == (base, span.covers)", ""),

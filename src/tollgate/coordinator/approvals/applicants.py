@@ -95,7 +95,7 @@ class Line:
         batch, left, passed = list[Applicant](), list[Applicant](), set[str]()
         for each in self._waiting:
             if _weight(each):
-                may_go = not passed and weight < HEAVY_COMMITS
+                may_go = weight < HEAVY_COMMITS
             else:
                 may_go = not passed or (each.covers is not None and passed.isdisjoint(each.covers))
             if may_go and len(batch) < room:

@@ -25,7 +25,8 @@ ELECTION_SECONDS = 3.0
 ANSWER_SECONDS = 80.0
 # Passed on at once: so many approvals, and so many other writes, since an order must not wait behind a burst.
 # Reads have their own limits, in `readers.py`, and wait behind none of these.
-MOST_WRITES = 500
+# Each takes a connection, and so a handshake. With 500, a long burst left the leader's batches half empty.
+MOST_WRITES = 1000
 # In the leader's hands at once: a batch for each step of admission.
 MOST_APPROVALS = 3000
 # In each of those lines. A request that has stood in both still has time to be served, so no work is wasted.

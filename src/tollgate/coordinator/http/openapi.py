@@ -59,7 +59,10 @@ def openapi() -> dict[str, Any]:
         responses = {
             "200" if route.reply else "2XX": {"description": "Done.", **content.get(route.reply, {})},
             "4XX": {"description": "A bad request. Nothing was changed.", **content[Error]},
-            "503": {"description": "No safe answer now. Send the same request again.", **content[Error]},
+            "503": {
+                "description": "No safe answer now. Send the same request again, after any `Retry-After`.",
+                **content[Error],
+            },
         }
         if route.name in ("approve", "revert"):
             responses["201"] = {"description": "Acknowledged.", **content[route.reply]}
