@@ -35,7 +35,7 @@ Three runs of each commit, alternately, on 32 cores. The five benchmarks ran sid
 | Bare git, with it | 0.84, 0.96, 0.89 | 0.97, 0.78, 0.86 | |
 
 In `busy` the fake workers fill their nine cores, and the leader's thread uses only 0.3 of one. On a loop with 20 ms of other work in each pass, both commits took about 90 a second, where 0.6.0 was measured at 8. That gain came from deleting debts.
-In `busy` and `beside`, 3 to 11% of the stacked changes arrived after their children and were refused, on both commits.
+On both commits, 409 was the answer to 3 to 5% of the stack, whose children had come first, and to 8 to 11% of `busy`, which sends its stacks in no order.
 
 ## Where the time goes
 
@@ -58,7 +58,7 @@ The last ones were last because they stood in a standby's line. Once the leader'
 
 ## What each change gained
 
-ABLATIONS
+These are being measured.
 
 ## Decisions
 

@@ -19,7 +19,7 @@ from tollgate.base.errors import TollgateError
 from tollgate.git.command import GitFailed, environment, git, is_local_fault, lock_files
 from tollgate.git.mirror import squash_history as history
 from tollgate.git.mirror.ancestry import Ancestry
-from tollgate.git.mirror.fetcher import Fetcher, Problems
+from tollgate.git.mirror.fetcher import MOST_FETCHED_AT_ONCE, Fetcher, Problems
 from tollgate.git.mirror.inspection import CommitSpan, Inspected, describe, spans
 from tollgate.git.mirror.maintenance import Maintenance
 from tollgate.git.mirror.remote import DURABLE_REFS, PACKING, Credentials, OriginDown, Remote
@@ -102,13 +102,17 @@ class Mirror:
 
     async def start_fetching(self, commits: Sequence[str]) -> None:
         """Many share one look into the mirror. A `fetch` of each then ends as soon as that one is here."""
-        if (missing := self._fetcher.unasked(commits)) and self.branch in self._pushed:
-            # Or the origin would send back, with a commit on the new main, all that has just landed.
-            async with self._refs_lock:
-                with contextlib.suppress(GitFailed):
-                    await self._copy_landings()
-            missing = self._fetcher.unasked(missing)
-        self._fetcher.start(missing)
+        for first in range(0, len(commits), MOST_FETCHED_AT_ONCE):
+            if first:
+                await asyncio.sleep(0)
+            missing = self._fetcher.unasked(commits[first : first + MOST_FETCHED_AT_ONCE])
+            if missing and self.branch in self._pushed:
+                # Or the origin would send back, with a commit on the new main, all that has just landed.
+                async with self._refs_lock:
+                    with contextlib.suppress(GitFailed):
+                        await self._copy_landings()
+                missing = self._fetcher.unasked(missing)
+            self._fetcher.start(missing)
 
     async def adopt(self, commit: str, main: Main) -> None:
         """Lets the gate's own child of `main` be approved. Its pin takes it to the origin."""
