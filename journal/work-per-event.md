@@ -122,3 +122,24 @@ For `field`, a commit and its parent played seed 1 at the same time on one core,
 | A native module for blame | Not built. It could save at most a third of `target` and a seventh of `field`, and every install would need a compiler. |
 
 We expected the layout of the evidence to make a weighing four times as quick. It went from about 3.7 to 2.9 ms, since the time is spread over some 150 calls of numpy. We also suspected the garbage collector, which took only 2 to 4%.
+
+## In 0.7.0
+
+The host was shared and varied by a third, so these are mostly shares of sampled profiles. The lab now plays an undeclared job by default.
+
+| What grew with the queue | Before | Change | After |
+| --- | --- | --- | --- |
+| `passes_lacking` tallied every change's builds, and each pass emptied the index of passes on top | 20% of `field` | Only a change that has failed is tallied, and a pass is added to the index | 1%. The day took 68 s in place of 85, with equal records. |
+| A hunt copied whole columns of the evidence to read some of their rows | 7.5% of `target` | It gathers only those rows | 4.6% |
+| Hunts that were sure of their culprit were weighed again and again. They took a third of blame's time, and one in 1,000 moved a chance by over 0.05. | | One that reads over 500 builds rests, and takes its culprit's new failures unweighed | With the last change, `agents` took 106 s in place of 118. |
+| The first change's trial was worked out twice a step | 11% of `target`, and 30% of a stalled day | With 128 queued, it rests until there is news of that change | A fifth of the calls, in its test |
+
+The rest for sure hunts is the design that was turned down above, but only where it pays. A smaller day's hunts are weighed as before.
+
+COST
+
+Blame still takes a third of a `target` day. A hunt reads about 1,200 builds, and most weighings are of hunts that are still open, whose answer is wanted in every round. The remainder is flat. Debian's optimized build of Python 3.11 saved 7%.
+
+### The warning about an invalid value
+
+numpy now and then warned of an "invalid value encountered in matmul" in `weighing.py`. We looked for an infinite weight, and found no way to make one. With the C stack filled with signalling NaNs, a product of matrices of ones gave the same warning, only in single precision, and only for sums of five terms. So OpenBLAS's kernel for that case on AVX-512 computes with leftovers on its stack. `evidence.product` now takes short sums in double precision.
