@@ -7,14 +7,22 @@ from functools import reduce
 
 import pytest
 
-from tests.stories.test_short_rule import begin
-from tests.stories.timed import RUN
-from tollgate.core.verdicts import controls
+from tests.stories.timed import HUNG_AT, RUN, TimedStory
+from tollgate.core.policy import Idle
+from tollgate.core.verdicts import controls, short_starts
 from tollgate.core.verdicts.short import FAILURES, holds_up_a_pass
 
 
-def suspected(copies):
-    gate = begin()
+def begin(effect="breaks"):
+    gate = TimedStory(Idle)
+    gate.approve("A")
+    gate.approve("B", effect=effect)
+    gate.approve("C")
+    return gate
+
+
+def suspected(copies, effect="breaks"):
+    gate = begin(effect)
     gate.starts("AC")
 
     def suspect():
@@ -43,6 +51,25 @@ def test_spare_controls_make_up_for_two_that_straggle(copies, is_delayed):
     gate = suspected(copies)
     gate.is_slow = lambda build: build in controls.of(gate.world.state, gate.tree("AB"))[:2]
     assert (runs_until_proven(gate) > 1.15) == is_delayed
+
+
+@pytest.mark.parametrize(("long_from", "is_delayed"), [(1, False), (500, True)])
+def test_a_long_queue_gets_those_spare_controls_whatever_the_policy_asks(monkeypatch, long_from, is_delayed):
+    monkeypatch.setattr(short_starts, "MORE_CONTROLS_AT", (long_from,))
+    gate = suspected(copies=1)
+    gate.is_slow = lambda build: build in controls.of(gate.world.state, gate.tree("AB"))[:2]
+    assert (runs_until_proven(gate) > 1.15) == is_delayed
+
+
+@pytest.mark.parametrize(("long_from", "is_delayed"), [(1, False), (500, True)])
+def test_a_hang_ahead_of_a_long_queue_can_lose_a_third_of_its_builds(monkeypatch, long_from, is_delayed):
+    monkeypatch.setattr(short_starts, "MORE_CONTROLS_AT", (long_from,))
+    gate = suspected(copies=3, effect="hangs")
+    gate.goes_on(HUNG_AT - 10)
+    for build in gate.builds("ZAB")[:5]:
+        gate.world.gate.build_lost(gate.world.now, build.id, "its machine went away", None)
+    gate.until(lambda: gate.planner.is_proven(gate.tree("AB")), runs=4)
+    assert (gate.age > 1.5 * HUNG_AT) == is_delayed
 
 
 def test_controls_that_never_end_are_replaced_only_so_often():

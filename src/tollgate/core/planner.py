@@ -251,7 +251,10 @@ class Planner:
         is_likely = is_likely or any(each.reason == "timeout" for each in order.failures)
         if not (is_likely or len(order.failures) >= PROMPT_TRIES) or rule.is_vetoed:
             return None
-        starts = ShortStarts(order, self.now, copies - 1, job_goes_on=self._ledger.job_goes_on).starts()
+        change = state.changes[suspect.change or 0]
+        starts = ShortStarts(
+            order, self.now, copies - 1, change, job_goes_on=self._ledger.job_goes_on
+        ).starts()
         for _ in range(starts.builds):
             self.start(suspect, "chain", priority, DECIDES)
         if starts.controls:

@@ -5,10 +5,11 @@ All times are in runs. See journal/large-days.md.
 """
 
 import math
+from bisect import bisect_left
 from itertools import islice
 from typing import NamedTuple
 
-from tollgate.core.model import Build
+from tollgate.core.model import Build, Change
 from tollgate.core.state import State
 from tollgate.core.verdicts.order import Order
 from tollgate.core.verdicts.short import CONTROLS, FAILURES, OVERDUE, SPREAD
@@ -18,6 +19,10 @@ from tollgate.core.verdicts.trial import uneven
 PAIR, GAP = 2, 0.03
 # After so long, a lost spare is seldom replaced in time to help, so only one is kept.
 SPARES_WITHIN = 0.3
+# Past each of these numbers of changes that wait for a suspect, one more control starts with the first.
+MORE_CONTROLS_AT = (500, 2000)
+# Past the first of them, a hang gets so many spares. Over its hour, a third of its builds may be lost.
+HANG_SPARES = 7
 # Of the live builds, and of the live controls.
 MOST_REPLACED = 3
 # Later controls start this far apart, until the rule has had its time.
@@ -43,7 +48,14 @@ class Starts(NamedTuple):
 class ShortStarts:
     """For a suspect with no veto."""
 
-    def __init__(self, order: Order, now: float, spares: int, *, job_goes_on: bool = False) -> None:
+    def __init__(
+        self, order: Order, now: float, spares: int, change: Change, *, job_goes_on: bool = False
+    ) -> None:
+        state = order.state
+        self._more_controls = bisect_left(MORE_CONTROLS_AT, len(state.queue) - state.position(change))
+        self._may_hang = self._more_controls > 0 and any(
+            each.silent_index for each in state.builds_of(change)
+        )
         self._job_goes_on = job_goes_on
         self._order, self._now, self._spares = order, now, spares
         self._failures, self._passed = order.failures, order.passed_controls
@@ -100,15 +112,16 @@ class ShortStarts:
 
     def _lacking(self) -> int:
         """How many more builds it takes for the count of failures."""
-        spares = min(self._spares, FAILURES - len(self._failures))
-        if len(self._tries) >= FAILURES and self._age(self._tries[0]) > SPARES_WITHIN:
+        spares, within = (HANG_SPARES, 1.0) if self._may_hang else (self._spares, SPARES_WITHIN)
+        spares = min(spares, FAILURES - len(self._failures))
+        if len(self._tries) >= FAILURES and self._age(self._tries[0]) > within:
             spares = min(spares, 1)
         return max(0, FAILURES + spares - len(self._tries))
 
     def _next_control_at(self) -> float:
         if len(self._passed) >= CONTROLS:
             return math.inf
-        if len(self._hopeful) < CONTROLS + max(1, self._spares - 1):
+        if len(self._hopeful) < CONTROLS + max(1 + self._more_controls, self._spares - 1):
             return self._after(self._hopeful, GAP)
         if self._age(self._hopeful[0]) > LONGEST:
             return math.inf
