@@ -1,6 +1,6 @@
 # Waits and worker time at 1,000 and 4,000 approvals an hour
 
-All figures are simulated, with an undeclared job, and from one play each of seeds that were also tuned on. One late withdrawal moves a day's p99 by 30 minutes, and any edit redraws which builds flake. So the shares of worker time are surer than the waits.
+The figures are simulated, with an undeclared job, and from one play of each seed. Seeds below 20 were tuned on. One late withdrawal moves a day's p99 by 30 minutes, and any edit redraws which builds flake. So the shares of worker time are surer than the waits.
 
 ## Problem
 
@@ -39,7 +39,16 @@ On the first 200 minutes of `agents`, with a thin chain, the p99 of seeds 1 and 
 
 ## Where the rows stand
 
-RESULTS
+`python -m benchmarks.policies table agents --seeds 21-24` played four days that were not tuned on. Ratios are to the floor, and each cell has the median with the worst in brackets.
+
+| Day | p50 (aim 1.25) | p99 | Runs per change |
+| --- | --- | --- | --- |
+| `agents`, seeds 21 to 24 | 1.23 (1.37) | 1.15 (1.35), against an aim of 1.25 | 2.07 (2.23), against 2.1 |
+| `target`, seeds 1 to 6, at two stages of this work | 1.35 (1.57) | 1.18 (2.00), against 1.3 | 2.05 (2.27), against 1.9 |
+
+So `target` misses its median and its runs.
+
+A `target` day on real machines then stalled for 12 minutes when two of a suspect's three first controls were spoilt, and for 25 when a hang lost four of its ten builds. Since then, a suspect with over 500 changes behind it gets four first controls, or five from 2,000, and a hang gets seven spares. The table is from before that, which we expect to add about 0.03 runs a change on `agents`.
 
 A `target` day spends its runs as follows.
 
@@ -80,5 +89,6 @@ Each cheaper design looked better on seed 5, where we tried it first, and none h
 | Design | Result |
 | --- | --- |
 | Scouts take the odd workers of machines, so that deciding builds keep to one machine and are lost less often | A chain build still used 1.3 machines, and the wait on `agents` did not improve. The patch is `experiments/scouts-on-remnants.patch`. |
+| Three spares for every suspect with 1,500 changes behind it, however unlikely its prefix | On `target`, seed 2, the p99 stayed at 1.31 times the floor, for 0.03 more runs. The patch is `experiments/more-spares.patch`. |
 | Fewer probes: 32 for a hunt, and 8 of one change alone | It saved 0.07 runs a change, and the last break was found 10 minutes later. |
 | Surveys of 126 changes, not 70 | It saved 0.03 runs a change, and pairs added 3 to 4 minutes to the mean wait in three plays of three. |

@@ -136,7 +136,7 @@ The host was shared and varied by a third, so these are mostly shares of sampled
 
 The rest for sure hunts is the design that was turned down above, but only where it pays. A smaller day's hunts are weighed as before.
 
-COST
+With the host's load at 50 to 110, a `field` day took 38 to 54 s, `agents` 140 to 180 s, and `target` 400 to 550 s. **The aim of five minutes was missed,** and the cost for each approval still doubles from `field` to `target`. The longest step of `target` was 0.2 s, before these changes.
 
 Blame still takes a third of a `target` day. A hunt reads about 1,200 builds, and most weighings are of hunts that are still open, whose answer is wanted in every round. The remainder is flat. Debian's optimized build of Python 3.11 saved 7%.
 
