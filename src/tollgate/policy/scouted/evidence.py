@@ -149,7 +149,9 @@ class Evidence:
 
     def columns_since(self, rows: Indexes) -> Indexes:
         """All from the first that was queued when one of these builds began."""
-        return np.arange(max(int(self.heads[rows].min()), self.first), int(self.tops[rows].max()) + 1)
+        last = int(self.tops[rows].max())
+        # A build of main holds no change that was queued.
+        return np.arange(max(min(int(self.heads[rows].min()), last), self.first), last + 1)
 
     def has_landed(self, columns: Indexes) -> Flags:
         """For columns without a gap."""
