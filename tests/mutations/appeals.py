@@ -23,6 +23,7 @@ LISTED = {
             "[seconds * bool(appeal.passes)]",
         ),
         ("a newer approval bars a return", "if _is_replaced(", "if False and _is_replaced("),
+        ("so does a withdrawal of a commit inside", "if not other.no_return:", "if False:"),
         ("so does a fix-up on top", "alike | held", "alike"),
     ],
     ("core/appeals/model.py", STORIES): [

@@ -438,6 +438,17 @@ def test_nothing_returns_after_a_newer_approval_of_its_work_even_one_that_is_wit
     assert f"as change {again.id}" in gate.change("B").no_return
 
 
+def test_nor_does_anything_return_with_a_commit_inside_that_has_been_withdrawn_since(gate):
+    gate.write("P")
+    failed = fails_in_trouble(gate, on="P")
+    gate.approve("P")
+    gate.withdraw("P")
+    trouble_ends(gate)
+    gate.hears_appeals()
+    assert (failed.confirmation, failed.retried_as) == ("overturned", None) and not gate.commits
+    assert "withdrawn since" in failed.no_return
+
+
 def test_another_forks_branch_of_the_same_name_is_other_work(gate):
     gate.write("B", effect="breaks")
     gate.ids["B"] = gate.world.approve("B", "first", pull=7, ref="patch-1").id

@@ -195,7 +195,16 @@ def test_failovers_and_archiving_at_every_step_change_nothing(gate, is_good):
     assert until_settled(gate).confirmation == ("overturned" if is_good else "confirmed")
 
 
-def test_so_does_a_push_from_outside(gate):
+def test_the_archive_takes_none_of_the_proofs_builds(gate):
+    own = gate.builds("ZAB")
+    gate.has_workers(0)
+    gate.wait(13 * 3600)
+    gate.archives()
+    assert gate.builds("ZAB") == own
+    gate.has_workers(LARGE)
+
+
+def test_a_push_from_outside_does_not_end_the_proof(gate):
     gate.pushes_to_main("X")
     assert until_settled(gate).confirmation == "confirmed"
 

@@ -104,6 +104,7 @@ def apply(state: State, record: r.Record) -> None:
             change = _end_change(state, record.change, "withdrawn", record.at)
             state.unsaved.add(change.id)
             change.note, change.withdrawn_by = record.note, record.by
+            apply_appeals.taken_back(state, change)
         case r.Explained():
             change = state.changes[record.change]
             change.because_of, change.evidence = record.because_of, record.evidence
@@ -439,6 +440,8 @@ def _recover(state: State, record: r.Recovered) -> None:
     if build := state.builds.get(change.build or 0):
         _recover_build(state, build, record)
     apply_appeals.approved(state, change)
+    if change.is_taken_back:
+        apply_appeals.taken_back(state, change)
     apply_appeals.open_for(state, change, record.ending.build, record.ending.tree, record.at)
 
 

@@ -240,6 +240,18 @@ def called_off(state: State, record: r.CalledOff) -> None:
     change = state.changes[record.change]
     change.is_called_off, change.no_return, change.withdrawn_by = True, record.note, record.by
     _bar_children(state, change)
+    taken_back(state, change)
+
+
+def taken_back(state: State, change: Change) -> None:
+    """Only a later request may queue a withdrawn commit, so no earlier change returns with it inside."""
+    if not state.thresholds.passes_to_overturn:
+        return
+    earlier = (id for id in (*state.appeals, *state.holders.get(change.commit, ())) if id < change.id)
+    for other in [each for each in map(state.changes.__getitem__, earlier) if change.commit in each.covers]:
+        if not other.no_return:
+            other.no_return = f"it holds the commit of change {change.id}, which has been withdrawn since"
+            _bar_children(state, other)
 
 
 def _bar_children(state: State, change: Change) -> None:
