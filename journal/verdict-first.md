@@ -34,6 +34,13 @@ The figures are the median and p99 wait in minutes, and runs per change, with un
 | Late builds also start before any has failed | 60, 87, 2.55 | 60, 88, 2.75 | 35, 74, 2.01 | 22, 59, 2.16 |
 | Four steps first in a small pool | | | | 18, 54, 2.23 |
 
+On ten new seeds, with the policy's later tuning, `python -m benchmarks.policies table field real-going --seeds 8101-8110` gave these medians over the seeds. The worst p99 is in brackets, and no good change was failed.
+
+| Workload | Median wait | p99 | The aim | Runs per change |
+| --- | --- | --- | --- | --- |
+| `field` | 61 | 84 (89) | 62, 88 | 2.26 |
+| `real-going` | 58 | 92 (105) | 64, 95 | 2.38 |
+
 The short rule needs a failure that ends after a control's pass. We first timed that build from the suspect's first failure, to save workers.
 But a test that fails at 0.7 of a run shows that only after the late build should have started, so one verdict in five still waited for the full proof.
 
@@ -77,10 +84,11 @@ We read three of those cases. In one, failed canaries did not count as doubts, a
 - **A flapping service got verdicts confirmed.** In the queue, failing controls turn main red, which begins a proof anew. Nothing did that after the verdict, and a small pool confirmed 7 wrong verdicts in 600. A failed control now begins the counts anew, which left 1 in 700. Doing so for every failed control kept a suite with 10% flakes from ever confirming. Doing so once the tree had passed held a half-failing change for about 50 runs, as an independent, model-run tester found. So it now takes over one failed control for every two that passed.
 - **Three flakes after an outage beat the late failures**, since they ended before two earlier builds could pass.
 - A proof's builds that stayed in a crowded pool made the gate wake at once, over and over.
-- A child's ending on the origin was not pending with its parent's, and a child did not return if its parent's author had approved the same commit again.
+- A child's ending on the origin was not pending with its parent's.
+- The same tester found that a child did not return if its parent's author had approved the same commit again. It also landed a withdrawn commit, inside an older change that then returned. A withdrawal now bars each earlier change that holds its commit.
 
 ## What is left
 
-- A suspect costs about 12 builds and 7 controls, all whole. That is most of the 0.25 runs a change that `field` gained. A single shard would do for the counts, but then a result is no longer a whole build's.
+- A suspect costs about 12 builds and 7 controls, all whole. That added 0.25 runs a change to `field`, before a thinner chain took as much away. A single shard would do for the counts, but then a result is no longer a whole build's.
 - A hang costs a small pool two limits, since the four steps need two failures in turn. A change that hangs only sometimes gets no early verdict at all.
 - A change that returns goes to the back, and may then conflict with one that has landed in its place.

@@ -21,9 +21,9 @@ LANDMARKS = (
 LARGE_LANDMARKS = ("proved in the storm", "failed early", "upheld", "rejected for timeout")
 
 
-def play(policy, first, kind=Simulation, option=""):
+def play(policy, first, kind=Simulation, option="", seeds=SEEDS_PER_TEST):
     seen = Counter[str]()
-    for seed in range(first, first + SEEDS_PER_TEST):
+    for seed in range(first, first + seeds):
         try:
             seen += simulate(seed, policy, kind)
         except Exception as error:
@@ -82,10 +82,11 @@ def test_they_hold_when_verdicts_are_overturned_and_changes_return(policy):
 
 
 @pytest.mark.parametrize("policy", ["scouted", "classic", "hostile"])
-def test_every_pending_verdict_ends_though_leaders_die_before_its_confirmation(policy):
-    seen = play(policy, 0, EarlyVerdicts, "--early")
+@pytest.mark.parametrize("first", [0, SEEDS_PER_TEST // 2])
+def test_every_pending_verdict_ends_though_leaders_die_before_its_confirmation(policy, first):
+    seen = play(policy, first, EarlyVerdicts, "--early", SEEDS_PER_TEST // 2)
     landmarks = ("failed early", "upheld", "returned", "new leader while pending")
-    assert min(seen[each] for each in landmarks) > SEEDS_PER_TEST / 10
+    assert min(seen[each] for each in landmarks) > SEEDS_PER_TEST / 20
 
 
 @pytest.mark.parametrize("seed", [1030, 1436])

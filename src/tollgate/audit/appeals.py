@@ -123,9 +123,18 @@ class AppealChecks:
             self._require("returned", latest < failed.ending["index"], f"{what} after a newer approval")
         if not (event.get("overturns") or id in self._lapsed):
             # The author of an overturned parent may have approved it again, in place of the gate.
-            parents = {*failed.approval.get("needs", ())} & (self._returned_changes | self._overturned)
+            needs = {*failed.approval.get("needs", ())}
+            parents = needs & self._returned_changes or [
+                *filter(self._is_approved_again, needs & self._overturned)
+            ]
             if parents or not (self._history.trimmed or self._history.restores):
                 self._require("returned", parents, f"{what}, though nothing had cleared it or its parents")
+
+    def _is_approved_again(self, id: int) -> bool:
+        change = self._history.changes.get(id)
+        if not (change and change.approval and change.ending):
+            return False
+        return bool(self._approved_at.get(change.approval["commit"], 0) > change.ending["index"])
 
     def _has_had_no_proof(self, failed: Change) -> bool:
         """Nor has one that failed for such a change. The verdict on a parent may have been trimmed."""
