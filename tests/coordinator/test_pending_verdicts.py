@@ -12,12 +12,15 @@ from tests.git.rig import FENCE
 from tollgate.base.config import Job
 from tollgate.base.errors import Conflict, Unavailable
 from tollgate.coordinator.landing import outbox
+from tollgate.core.appeals import proofs
 from tollgate.core.gate import Gate
 
 
 @pytest.fixture(autouse=True)
 def large_pool(monkeypatch):
     monkeypatch.setattr(FakePool, "live", 60)
+    # How many controls an outage strikes here is a race, and after two the proof would rest for minutes.
+    monkeypatch.setattr(proofs, "REST_PER_ROUND", 0)
 
 
 async def fails_early(site):
@@ -64,7 +67,7 @@ async def test_its_proof_goes_on_after_a_restore(site, backup_is, ending):
     site.host.forget_branches()
     engine = (await catch_up_from(site, backup)).leader.engine
     # A real pool finds that no worker has these.
-    for build in [each for each in engine.state.live() if each.is_kept]:
+    for build in [each for each in engine.state.live() if each.is_kept or each.is_of_appeal]:
         engine.submit(Gate.build_lost, build.id, "its worker went away", None)
     await resume(site)
     assert (await site.change(failed.id)).confirmation == "pending"
