@@ -75,3 +75,15 @@ None of them is a bug. Each was compared with the promises, the manual and the c
 | The failover | That a new leader adopts the running builds. `test_a_new_leader_cancels_no_more_than_the_old_one_would_have` checks that the failover itself cancels none. |
 | Builds on a failed change | That it leaves the chain within one run of its failure. The test asks for 0.4. |
 | One unit of work in a step | Nothing. It is no setting, and the gate always gives a step 8,000. |
+
+## The limits since verdicts come first
+
+Release 0.6.0 added 2.5 runs to nineteen limits on waits, for a verdict's proof. We recorded what each of them now needs, with one play of each test.
+
+| What the test needs of those 2.5 runs | Limits | Today's allowance |
+| --- | --- | --- |
+| Nothing, with over half a run to spare | 9 | None. Two of them are also lower than before 0.6.0. |
+| From nothing to 0.32 | 7 | 0.75 |
+| About 1, where the broken test also flakes | 2 | 1.5 |
+
+The wait when a step does one unit of work is 16.6 runs, and stays an expected failure.

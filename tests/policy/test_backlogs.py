@@ -24,7 +24,7 @@ def scouts(play: Play, why: str) -> list:
 def test_pairs_far_back_in_a_backlog_get_a_second_look_and_are_not_met_one_by_one():
     pairs = {number: defect(0.3, number - 72, test=f"p{number}") for number in (205, 305, 405, 505)}
     play = Play(changes(600, 6000, BROKEN | pairs), workers=2400)
-    assert longest_wait(play) < 3.2 + PROOF
+    assert longest_wait(play) < 3.2
     assert play.failed == sorted(BROKEN | pairs)
     assert scouts(play, "where they stand")
 
@@ -49,11 +49,11 @@ def long_backlog():
 
 def test_a_backlog_that_is_longer_than_the_pool_is_carried(long_backlog):
     # The pool takes the backlog in two waves.
-    assert longest_wait(long_backlog) < 3.5 + 2 * PROOF
+    assert longest_wait(long_backlog) < 3.5 + PROOF
     assert long_backlog.to_the_end().carried_share > 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes 1.403")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_such_a_backlog_takes_under_1_4_runs_a_change(long_backlog):
     assert long_backlog.queue_runs_per_change() < 1.4
 
@@ -96,7 +96,7 @@ def test_neighbours_that_break_the_same_tests_are_tested_alone(keep_going):
         number: defect(0.15 + number % 8 / 10, test=f"codemod/{number % 8}") for number in range(200, 240, 2)
     }
     play = Play(changes(350, 150, codemod), workers=2400, keep_going=keep_going)
-    assert longest_wait(play) < 3 + PROOF
+    assert longest_wait(play) < 3
     assert play.failed == list(codemod)
     assert len(scouts(play, "alone")) < 120
     assert all(play.policy.line.entries[id].was_alone for id in codemod)
@@ -110,5 +110,5 @@ def nameless_day(seed: int) -> Play:
 def test_the_queue_keeps_up_with_nameless_failures_that_move_on_any_day(seed):
     """Nothing is known of the job as the day begins."""
     play = nameless_day(seed)
-    assert longest_wait(play) < 4 + PROOF
+    assert longest_wait(play) < 3.5
     assert play.failed == list(LATE)

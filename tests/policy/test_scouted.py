@@ -3,7 +3,7 @@ import statistics
 import msgspec
 import pytest
 
-from tests.policy.traffic import PROOF, RUN, Play, changes, defect
+from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.core import records as r
 from tollgate.lab.sim import Delays
@@ -221,7 +221,7 @@ def test_slow_merges_late_results_and_failovers_blame_only_the_broken():
     play = Play([*changes(500, 150, broken), *kills], delays=delays, flake_rate=0.02)
     report = play.to_the_end()
     assert play.failed == list(broken)
-    assert report.wait_max < (3 + PROOF) * RUN / 60
+    assert report.wait_max < 3 * RUN / 60
 
 
 def test_sets_of_changes_do_not_grow_with_history(monkeypatch):
@@ -251,7 +251,7 @@ def test_a_pass_that_takes_many_steps_survives_what_happens_between_them():
     play = day_of_short_steps(work_per_step=200)
     report = play.to_the_end()
     assert play.failed == sorted([*range(20, 500, 37), 100, 200, 300])
-    assert report.wait_max < (3.5 + PROOF) * RUN / 60
+    assert report.wait_max < 3.5 * RUN / 60
 
 
 def test_a_verdict_does_not_wait_for_a_read_of_main_to_fall_between_two_rounds():

@@ -54,7 +54,7 @@ def test_a_break_that_fails_dozens_of_tests_is_one_break(keep_going):
     play = Play(changes(450, 150, broad), workers=2400, order="shuffled", keep_going=keep_going)
     report = play.to_the_end()
     assert play.failed == list(BROKEN)
-    assert runs(report.wait_p99) < 3.7 + PROOF
+    assert runs(report.wait_p99) < 3
 
 
 def test_a_job_that_goes_on_and_names_one_failure_of_several_keeps_up(monkeypatch):
@@ -68,7 +68,7 @@ def test_a_job_that_goes_on_and_names_one_failure_of_several_keeps_up(monkeypatc
     play = Play(changes(300, 100, dense), workers=1500, keep_going=True)
     report = play.to_the_end()
     assert play.failed == list(dense) and not play.policy.traits.names_all
-    assert runs(report.wait_p99) < 3 + PROOF
+    assert runs(report.wait_p99) < 3
 
 
 def test_a_job_is_trusted_to_name_every_failure_once_it_has_named_two():
@@ -126,7 +126,7 @@ def test_a_landed_test_that_fails_half_the_time_hardly_fails_anyone_else(per_run
         for seed in (1, 2, 3)
     ]
     assert any(report.merged >= 239 and report.carried_share > 0.2 for report in reports)
-    assert all(runs(report.wait_p99) < 5 + PROOF for report in reports)
+    assert all(runs(report.wait_p99) < 5 + 2 * PROOF for report in reports)
     # Its first few failures can look just like a break.
     assert sum(report.wrongly_failed * 240 for report in reports) < 1.5
 
@@ -227,7 +227,7 @@ def test_results_that_arrive_late_clear_nobody(monkeypatch, reported):
         monkeypatch.setattr(jobs, "PREPARING_SECONDS", math.inf)
     delays = Delays(checkout=RUN / 20)
     play = Play(changes(450, 150, BROKEN), workers=2400, delays=delays)
-    assert runs(play.to_the_end().wait_p99) < 3 + PROOF
+    assert runs(play.to_the_end().wait_p99) < 3
     assert play.failed == list(BROKEN)
 
 
@@ -283,7 +283,7 @@ def test_a_backlog_whose_scouts_were_all_lost_is_scouted_again():
     report = play.to_the_end()
     assert len(play.failed) == len(BROKEN)
     assert any(build.kind == "scout" and build.planned_at > 4.3 * RUN for build in play.builds)
-    assert runs(report.wait_max) < 3.3 + 3.5 + PROOF
+    assert runs(report.wait_max) < 3.3 + 3.5
 
 
 def test_a_promoted_change_is_named_as_a_partner_if_it_is_one():
@@ -304,5 +304,5 @@ def test_the_flake_rate_stays_near_the_truth_on_real_traffic():
 def test_a_break_of_a_test_that_is_known_to_flake_takes_no_more_runs_than_any_other():
     play = Play(changes(1, 100, {1: defect(0.9)})).until(0.5)
     play.state.flaky_tests["t"] = 5
-    assert play.to_the_end().wait_max * 60 / RUN < 2 + PROOF
+    assert play.to_the_end().wait_max * 60 / RUN < 2 + 2 * PROOF
     assert play.failed == [1] and sum(build.change == 1 and build.binds for build in play.builds) >= 12

@@ -13,8 +13,8 @@ from tollgate.lab.workloads.workload import Approve, Defect, Event, Header, Work
 from tollgate.policy.scouted.policy import Scouted
 
 RUN = 600.0
-# The runs that a verdict adds at the worst: most of a build, a control, and most of another build.
-PROOF = 2.5
+# The runs that a quick verdict may add, since its controls begin only once the suspect is known.
+PROOF = 0.75
 
 
 def defect(at: float, *partners: int, test: str = "t") -> Defect:
