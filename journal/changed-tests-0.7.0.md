@@ -61,7 +61,7 @@ But some checks had been lost for behaviour that still exists, and are restored.
 
 ## Changed after that reading
 
-These have had no second reader.
+A second, model-run reader has since read these edits, and found no check lost. The keeper's death has a test of its own. The edit to `stories/test_appeals.py` has been replaced by the score, below.
 
 | Test | Change |
 | --- | --- |
@@ -72,3 +72,44 @@ These have had no second reader.
 | `coordinator/test_appeals.py`, a commit that was forced off main | It waits for a rebuild to end, and not for any spare build. |
 | `stories/test_appeals.py`, a stop after longer than a pass | The try is spoilt and given back, where it had failed. The bound on luck is 0.7%, from 0.6%. |
 | `signin/test_tokens.py` and `worker/test_large_trees.py` | They read the same values from changed types. |
+
+## The second reading: pending verdicts, the policy and the cluster's limits
+
+A second, model-run reader, who wrote none of this work, read every edit and deletion of a test, a mutation, a referee, the audit, the independent check and the promises, from 3cb73294 to LAST. This is its account.
+
+The five promises are word for word as they were. The outage at every offset passes under `confirm_first` with the same offsets and assertions. By default it ends with the good change merged, and so does the short rule's worst case.
+The ladders' tests, referee and mutations went with the ladders, and the audit still checks an old ladder's record.
+
+### Restored
+
+| What had been lost | Where it is now | Result |
+| --- | --- | --- |
+| Every story that is told build by build had moved under `confirm_first`, so none ran under the default. | Those with the fixtures `begin` or `gate` run in both orders, and the others under the default. Nine that count the full proof's builds or fail a sound tree by hand keep `confirm_first`, as do two tests of the list of flakes. | All hold. |
+| A clock that goes back does not upset a proof's rounds. | `stories/test_full_proof.py` | **It failed:** a large pool started 145 to 200 builds, where a ladder had taken 10 to 36. That is fixed. |
+| The large pool's stories with `runs_all_tests`, and the outage at every offset under the default with that and with `runs_named_tests` | `test_large_pools.py`, `test_one_outage.py` | All hold. |
+| Twenty suspects leave most of the pool to the queue. A change that passes one run in five fails within 20 runs, which had been raised to 30. | `test_large_pools.py` | Both hold. |
+| Controls on a newer base do not count, grounds do not outlive their prefix, hung controls do not pile up, and a trial with no news rests. | `test_short_rule.py`, `test_full_proof.py`, `test_deep_chains.py` | All hold. |
+| A broken change's many failures are no flakes. Under `[ci]` the full proof comes first. | `coordinator/test_flakes.py`, `ci/test_results.py` | Both hold. |
+| A job reaches a new socket in a listed folder at its first try. | `worker/test_sealed_network.py` | It holds. |
+
+### Looser
+
+| What | How | Judgement |
+| --- | --- | --- |
+| An overturn took 11 passes in a row. | It takes a score. A change that fails half its runs gets through 0.5% of the time, down from 0.7%. | Accepted |
+| A tree whose hanging rebuilds are always stopped lost its appeal within four rounds. | Such stops end no round, so it is rebuilt on spare workers until the appeal's deadline. The test had dropped its check of an end, and now checks that deadline. | Accepted. It costs only spare workers, and the promises say so. |
+| A large pool's proof took 12 failures, and a whole pass voided it. | It takes 8, as a small pool's does, and 4 more for each pass. | It follows from deleting the ladders. |
+| A flapping service left none of 40 good changes undecided. | It may leave 12 of 400. | Accepted. The old seeds were lucky: those 400 give 8 at 3cb73294, and 4 now. |
+| A service that fails every fourth control confirmed no pending verdict. | It must now fail every second one. The rule and its test are both new. | Accepted, since the proof must end in a suite that merely flakes. It still asks for all that 0.6.0's plain proof did. |
+| Six stories of a first change that waits for its proof, and the cluster's two of a full proof, run only under `confirm_first`. | A pending verdict ends that wait. `cluster/test_pending_verdicts.py` kills the leader under the default. | Accepted |
+| The promises assume that the gate's refs and every coordinator's disk are not lost together. | Old verdicts now leave the store. | It follows from the bounded store, and it is a weaker guarantee. |
+| With `selects_tests`, a broken change that adds a file pauses merging beside a red package. | It was moved from the known issues to the promises' assumptions. | **Not accepted,** since 0.6.0 failed that change. It is listed as an open bug again, and its expected failure stands. |
+
+There is one new expected failure, for pip's cache, and it is a case that had no test before.
+
+### What nothing checks
+
+- The audit accepts a lapse for any reason. The referee accepts one whenever the tree has timed out.
+- Only stories check the short rule's vetoes by other suspects' controls and by nameless failures. The referee, the audit and the independent check do not.
+
+I read new tests only where they replace old ones. I ran the stories that I changed and four mutations, and not the whole suite.
