@@ -75,7 +75,7 @@ A second, model-run reader has since read these edits, and found no check lost. 
 
 ## The second reading: pending verdicts, the policy and the cluster's limits
 
-A second, model-run reader, who wrote none of this work, read every edit and deletion of a test, a mutation, a referee, the audit, the independent check and the promises, from 3cb73294 to LAST. This is its account.
+A second, model-run reader, who wrote none of this work, read every edit and deletion of a test, a mutation, a referee, the audit, the independent check and the promises, from 3cb73294 to 831f5fd0. This is its account.
 
 The five promises are word for word as they were. The outage at every offset passes under `confirm_first` with the same offsets and assertions. By default it ends with the good change merged, and so does the short rule's worst case.
 The ladders' tests, referee and mutations went with the ladders, and the audit still checks an old ladder's record.
@@ -102,10 +102,12 @@ The ladders' tests, referee and mutations went with the ladders, and the audit s
 | A flapping service left none of 40 good changes undecided. | It may leave 12 of 400. | Accepted. The old seeds were lucky: those 400 give 8 at 3cb73294, and 4 now. |
 | A service that fails every fourth control confirmed no pending verdict. | It must now fail every second one. The rule and its test are both new. | Accepted, since the proof must end in a suite that merely flakes. It still asks for all that 0.6.0's plain proof did. |
 | Six stories of a first change that waits for its proof, and the cluster's two of a full proof, run only under `confirm_first`. | A pending verdict ends that wait. `cluster/test_pending_verdicts.py` kills the leader under the default. | Accepted |
+| Any nameless failure of a control vetoed the short rule. | It does not if eight builds had failed one named test before it began, and a later one fails that test again. | It is tested and promised, but it narrows the rule that any doubt waits for the full proof. |
 | The promises assume that the gate's refs and every coordinator's disk are not lost together. | Old verdicts now leave the store. | It follows from the bounded store, and it is a weaker guarantee. |
 | With `selects_tests`, a broken change that adds a file pauses merging beside a red package. | It was moved from the known issues to the promises' assumptions. | **Not accepted,** since 0.6.0 failed that change. It is listed as an open bug again, and its expected failure stands. |
 
-There is one new expected failure, for pip's cache, and it is a case that had no test before.
+There is one new expected failure, for pip's cache, and it is a case that had no test before. Several others now pass, and the limits on waits are tighter.
+The coordinator's tests that now wait for a confirmation, or accept an early verdict, keep their assertions. The mutation for the order of heavy approvals went with a condition that was redundant.
 
 ### What nothing checks
 
