@@ -21,6 +21,7 @@ from tollgate.audit.evidence import Evidence
 from tollgate.audit.shell import Git
 from tollgate.base.errors import Conflict, Gone, Unavailable
 from tollgate.coordinator.landing import outbox
+from tollgate.core.appeals.pending import count_pending
 from tollgate.core.model import Approval
 from tollgate.core.state import State
 from tollgate.git.origin.pins import Pin
@@ -30,6 +31,7 @@ async def told(site, change):
     """What a client learns of an ended change and its deciding build."""
     await site.verdict(change.id)
     await until(lambda: not site.current.leader.engine.view.seeks_partner(change.id))
+    await until(lambda: not count_pending(site.current.leader.engine.state))
     # The first answer waits for the store, and so for the leader to see the search's last record.
     await site.paused()
     view = await site.change(change.id)
@@ -290,6 +292,8 @@ async def test_a_restore_keeps_the_builds_that_the_backup_had(site):
     await until(lambda: len(site.farm.running) == 4)
     site.farm.held = False
     await site.verdict(changes[-1].id)
+    await told(site, changes[0])
+    await until(lambda: not site.current.leader.engine.state.live_builds)
     await site.current.leader._snapshots.save()
     ids = range(1, site.current.leader.engine.state.next_build)
 
