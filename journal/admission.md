@@ -58,7 +58,25 @@ The last ones were last because they stood in a standby's line. Once the leader'
 
 ## What each change gained
 
-These are being measured.
+Each row takes one change out of 5ddfa8c5. These are single runs on five cores of a machine at a load of 26 to 40.
+
+| Change | Measure | Without | With |
+| --- | --- | --- | --- |
+| Surveys leave the leader's loop | `burst 3000 --plain`, a second | 215 | 299 |
+| | The leader's CPU, s | 7.1 | 3.7 |
+| The next batch is surveyed while the last is pinned | `burst 3000 --plain` | 242 | 299 |
+| Batches of 1,000, in place of 500 | `burst 3000 --plain` | 302 | 299 |
+| A standby passes on 1,000, in place of 500 | `burst 2000 --plain` | 243 | 265 |
+| | `burst 10000 --plain` | 218, or 0.76 of bare git | 303, or 1.03 |
+| | `burst 10000` over TLS, an hour apart | 168, or 0.51 | 144, or 0.45 |
+| Light changes pass a stack | `beside stack:1000`, the others' longest wait, s | 13.3 | 1.7 |
+| A stack's top holds its pins | The same | 2.1 | 1.7 |
+| A tag names each commit once | The same | 2.1 | 1.7 |
+| | Git's CPU, s | 30 | 21 |
+
+Larger batches gained nothing there. They were kept for a host that limits pushes, where a batch's size is the rate, and that was not measured.
+Passing on 1,000 also ended the fall in throughput from 2,000 to 10,000 without TLS. Over TLS, five cores are full either way, and it adds 1,000 handshakes. It was not run on the quiet machine, where the lines were the limit.
+Bare git is slower on a busy machine and with more refs, so these ratios flatter the gate. At 3,000, with fewer refs, it reached 0.57.
 
 ## Decisions
 
@@ -106,6 +124,6 @@ The client also stopped waking each late request twice a second to ask whether i
 
 - **Builds.** A chain's merges are in series, in one process, which is busy for three quarters of each step's time. With every fifth built, 400 builds are 2,000 merges. Rebuilt, those take 0.7 s, of which half is the writing of 2,650 files. The first time, 436 also go to git at 2 ms each, and comparing the changes' trees takes 1 s.
   Both of those could be spread over processes, with many files in one merge by git. That was not built, since only a flood or a leader that has not rehearsed meets it.
-- **Handshakes.** Each open request has its own connection, from a standby too. The leader's 3,300 callers and 2,000 forwarded connections need 27 s of its thread here, and the approvals 13 s, which allows 250 a second. Forwarding many approvals on one connection would save 10 s. It needs a new message between coordinators, with replies in any order.
+- **Handshakes.** The aim of 0.6 over TLS is missed. Each open request has its own connection, from a standby too. The leader's 3,300 callers and 2,000 forwarded connections need 27 s of its thread here, and the approvals 13 s, which allows 250 a second. Forwarding many approvals on one connection would save 10 s. It needs a new message between coordinators, with replies in any order.
 - **A burst of 500** is mostly the wait for its handshakes, and then for one fetch and one push.
 - **The command line** starts in 0.35 s of CPU, or 0.1 s for `--help`. Importing aiohttp is half of that. It was left alone.
