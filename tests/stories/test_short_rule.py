@@ -173,22 +173,6 @@ def test_the_pass_of_a_single_shard_is_no_veto():
     assert is_met(gate)
 
 
-@pytest.mark.parametrize(
-    ("fails_at", "test", "vetoes"),
-    [(60, None, False), (60, "B", True), (46, None, True), (80, None, True)],
-    ids=["between", "it names the test", "among the eight", "no failure follows it"],
-)
-def test_a_nameless_control_between_the_eight_and_a_later_failure_is_no_veto(fails_at, test, vetoes):
-    gate = begin()
-
-    def fail_one():
-        if gate.age == fails_at:
-            gate.shard_ends(gate.workers.history[starts_control(gate).id][-1], 0, "failed", test)
-
-    gate.each_tick = fail_one
-    assert is_met(gate, (12, *BUILDS_AT)) != vetoes
-
-
 def test_even_one_that_has_been_excused_since():
     gate = begin()
 

@@ -657,7 +657,7 @@ class Gate:
         if not self.pauses.may_build:
             return [trial_due]
         outage_due = self._outage_watch.step(unobserved)
-        planner.refusals.follow_verdicts(planner.capacity)
+        planner.refusals.follow_verdicts(planner.bar)
         main_due, watched = main_health.watch_main(state, planner, self.pauses), state.index
         with self._in_policy():
             wake_at = self.policy.plan(planner)
@@ -665,7 +665,7 @@ class Gate:
         self._ledger.cancel_needless_controls()
         # The policy may have ended the head, or cancelled a build that its verdict needs.
         if state.index > watched:
-            planner.refusals.follow_verdicts(planner.capacity)
+            planner.refusals.follow_verdicts(planner.bar)
             main_due = main_health.watch_main(state, planner, self.pauses)
         return [
             wake_at,

@@ -66,12 +66,12 @@ class Refusals:
             return HostTrial(state.main, (self._step_of(builds[-1].id),))
         return None
 
-    def follow_verdicts(self, capacity: int) -> None:
+    def follow_verdicts(self, bar: rules.Bar) -> None:
         """Some proofs are completed only for the first change. Those behind a refused one need that too."""
-        state, machines, awaited = self._state, self._pauses.machines, None
+        state, awaited = self._state, None
         for id in state.queue if state.refused_front else ():
             candidate = state.child(state.root, id)
-            if not (candidate and rules.verdict(state, candidate, rules.Bar(machines, capacity))):
+            if not (candidate and rules.verdict(state, candidate, bar)):
                 awaited = id
                 break
         if awaited != state.awaited_instead:

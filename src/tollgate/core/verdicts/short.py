@@ -12,14 +12,13 @@ full proof. See journal/verdict-first.md.
 """
 
 from collections import Counter
-from collections.abc import Iterable
 from typing import NamedTuple
 
 from tollgate.core.appeals.model import has_used_its_return
 from tollgate.core.model import Build, Candidate
 from tollgate.core.state import State
 from tollgate.core.verdicts import outages
-from tollgate.core.verdicts.order import Order, begins_after
+from tollgate.core.verdicts.order import Order
 from tollgate.core.verdicts.tally import alike, shows_alike
 
 FAILURES, CONTROLS, MACHINES = 8, 2, 2
@@ -79,18 +78,7 @@ class ShortRule:
         # An excused control met the trouble of its own time, which may have been that of these failures.
         since, flaky = failures[0].started_index, self._state.flaky_tests
         ended = (each for each in order.controls if not each.excused or each.ended_index > since)
-        return bool(self._alike(ended) or shows_alike(order.controls, failures, flaky))
-
-    def _alike(self, controls: Iterable[Build]) -> list[Build]:
-        found = alike(controls, self._failures, self._state.flaky_tests)
-        return [each for each in found if each.named_at or not self._lies_between_named_failures(each)]
-
-    def _lies_between_named_failures(self, control: Build) -> bool:
-        """What failed it came after the first eight, and was gone when the tree next failed their test."""
-        before = (each for each in self._failures if begins_after(control, each))
-        named = Counter(test for each in before for test in each.named_at)
-        after = (each for each in self._failures if begins_after(each, control))
-        return any(named[test] >= FAILURES for each in after for test in each.named_at)
+        return bool(alike(ended, failures, flaky) or shows_alike(order.controls, failures, flaky))
 
     @property
     def sees_trouble(self) -> bool:
@@ -137,5 +125,5 @@ class ShortRule:
             if each.candidate == state.root_id or state.candidates[each.candidate].landed
             if not (each.in_outage and outages.is_unrelated(each, self._failures))
         ]
-        failed = len(self._alike(ended))
+        failed = len(alike(ended, self._failures, state.flaky_tests))
         return failed >= OTHERS and failed > SHARE_OF_OTHERS * len(ended)
