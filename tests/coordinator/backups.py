@@ -9,6 +9,7 @@ from tests.git.rig import FENCE
 from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.takeover import EpochTooLow
 from tollgate.coordinator.restore.own_backup import about_to_overwrite
+from tollgate.core.gate import Gate
 from tollgate.store.backend import Write, just_after
 from tollgate.store.backup import Contents, back_up, restore
 from tollgate.store.connect import open_backend
@@ -76,7 +77,13 @@ async def resume(site, **options):
 async def catch_up_from(site, backup):
     """Restores it, whether or not the origin has seen a later epoch."""
     await restore_into(site, backup)
-    return await lead_until_caught_up(site)
+    leader = await lead_until_caught_up(site)
+    engine = leader.leader.engine
+    # A restore leaves rebuilds running. A real pool finds that no worker has them.
+    for build in [each for each in engine.state.live() if each.purpose == "rebuild"]:
+        if build.state == "running" and build.id not in site.farm.running:
+            engine.submit(Gate.build_lost, build.id, "its worker went away", None)
+    return leader
 
 
 async def lead_until_caught_up(site):

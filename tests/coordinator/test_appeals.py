@@ -75,16 +75,26 @@ def withdraw(site, id):
     return site.ask(lambda service: service.withdraw(id))
 
 
+async def archive_until(site, condition):
+    """A leader saves by itself only after more records, which an idle gate may never write."""
+    async with asyncio.timeout(60):
+        while not condition():
+            await site.current.leader._snapshots.save()
+            await asyncio.sleep(0.02)
+
+
 @pytest.mark.parametrize("method", ["merge", "squash"])
-@pytest.mark.usefixtures("eager_snapshots")
 async def test_a_new_leader_with_an_empty_disk_builds_the_same_tree_after_main_has_moved_on(site, method):
     site.configure("repo", merge_method=method)
-    await site.elect()
-    await site.verdict((await site.approve(site.host.change("A"))).id)
-    failed = await fails(site)
-    await site.verdict((await site.approve(site.host.change("C"))).id)
-    await site.elect()
-    await until(lambda: failed.build not in site.current.leader.engine.state.builds)
+    # A change's builds stay out of the archive while a rebuild of it runs.
+    with mock.patch("tollgate.core.appeals.rebuilds.MOST_STARTS", 0):
+        state = (await site.elect()).leader.engine.state
+        await site.verdict((await site.approve(site.host.change("A"))).id)
+        failed = await fails(site)
+        await site.verdict((await site.approve(site.host.change("C"))).id)
+        await archive_until(site, lambda: failed.build not in state.builds)
+        await site.current.leader.engine.stored()
+        assert failed.build not in (await site.elect()).leader.engine.state.builds
     trouble_ends(site)
     await returns_and_lands(site, failed)
     story = await site.ask(lambda service: service.story(failed.id))
@@ -178,8 +188,10 @@ async def test_a_restore_knows_what_has_happened_since_the_verdict(site, backup_
 
 
 async def test_nothing_returns_after_a_restore_without_the_origins_word(site):
-    await site.elect()
+    state = (await site.elect()).leader.engine.state
     failed = await fails(site)
+    await until(lambda: any(each.purpose == "rebuild" and each.state == "running" for each in state.live()))
+    await site.current.leader.engine.stored()
     backup = await take_backup(site)
     await withdraw(site, failed.id)
     await site.current.kill()
@@ -226,7 +238,6 @@ async def test_a_return_waits_for_a_forge_that_is_away(site, forge):
     await returns_and_lands(site, failed)
 
 
-@pytest.mark.usefixtures("eager_snapshots")
 async def test_a_commit_returns_only_once_though_a_person_approves_it_again(site):
     state = (await site.elect()).leader.engine.state
     await site.ask(lambda service: service.changes())
@@ -235,7 +246,7 @@ async def test_a_commit_returns_only_once_though_a_person_approves_it_again(site
     trouble_ends(site)
     await overturned(site, failed)
     await withdraw(site, failed.id)
-    await until(lambda: not state.changes)
+    await archive_until(site, lambda: not state.changes)
     site.farm.is_mended = False
     await site.ask(lambda service: service.resume(every=True))
     again = await fails(site, failed.commit)
