@@ -45,10 +45,11 @@ On the first 200 minutes of `agents`, with a thin chain, the p99 of seeds 1 and 
 | --- | --- | --- | --- |
 | `agents`, seeds 21 to 24 | 1.23 (1.37) | 1.15 (1.35), against an aim of 1.25 | 2.07 (2.23), against 2.1 |
 | `target`, seeds 1 to 6, at two stages of this work | 1.35 (1.57) | 1.18 (2.00), against 1.3 | 2.05 (2.27), against 1.9 |
+| `target`, seeds 21 to 23, with the spares below | 1.41 (1.48) | 1.18 (1.35) | 2.10 (2.19) |
 
 So `target` misses its median and its runs.
 
-A `target` day on real machines then stalled for 12 minutes when two of a suspect's three first controls were spoilt, and for 25 when a hang lost four of its ten builds. Since then, a suspect with over 500 changes behind it gets four first controls, or five from 2,000, and a hang gets seven spares. The table is from before that, which we expect to add about 0.03 runs a change on `agents`.
+A `target` day on real machines then stalled for 12 minutes when two of a suspect's three first controls were spoilt, and for 25 when a hang lost four of its ten builds. Since then, a suspect with over 500 changes behind it gets four first controls, or five from 2,000, and a hang gets seven spares. The first two rows are from before that, which we expect to add about 0.03 runs a change on `agents`.
 
 A `target` day spends its runs as follows.
 
