@@ -66,3 +66,17 @@ These are seeds 1 to 4, unless a row says otherwise. Other work landed between r
 | **Joint hunts, with the usual chain** | 14, 38 | 1.09 | 1.19 | 2.55 |
 
 We kept the last, since it is quicker and gives more changes a commit of their own.
+
+## Results
+
+Nothing was tuned on these seeds. Figures are medians, with the worst day in brackets, and runs are means. No good change failed. `python -m benchmarks.policies table DAY --seeds SEEDS` plays them.
+
+| Day | Seeds | p99 ÷ floor | Aim | Median ÷ floor | Runs per change |
+| --- | --- | --- | --- | --- | --- |
+| `real-many` | 101-105 | 1.46 (1.69) | 1.6 | 1.41 | 2.85 |
+| `real-suite` | 101-103 | 1.31 (2.35) | 1.25 | 1.30 | 2.57 |
+| `real` | 101-103 | 1.06 (1.08) | 1.25 | 1.16 | 2.26 |
+| `real-going` | 101-103 | 1.04 (1.32) | 1.25 | 1.18 | 2.39 |
+| `field` | 101-103 | 1.19 (1.20) | 1.15 | 1.14 | 2.31 |
+
+The last three have no joint hunts, since their tests keep their order.

@@ -9,6 +9,7 @@
 | With proofs made free | 1.32 | 1.19 | 2.63 |
 | With the short rule as it first was | 2.50 | 1.92 | 3.19 |
 | With closer rounds in the full proof, and other work on its starts | 2.10 | 1.99 | 3.12 |
+| At the end, on seeds 101 to 103 | 2.33 | 2.09 | 3.02 |
 
 I had expected blame to be the limit, since pairs hide behind breaks. It is not. The median break leaves the line after 36 minutes and the median pair after 58, which the first row shows to be enough.
 
