@@ -74,9 +74,16 @@ Nothing was tuned on these seeds. Figures are medians, with the worst day in bra
 | Day | Seeds | p99 ÷ floor | Aim | Median ÷ floor | Runs per change |
 | --- | --- | --- | --- | --- | --- |
 | `real-many` | 101-105 | 1.46 (1.69) | 1.6 | 1.41 | 2.85 |
-| `real-suite` | 101-103 | 1.31 (2.35) | 1.25 | 1.30 | 2.57 |
+| `real-suite` | 101-107 | 1.32 (2.35) | 1.25 | 1.31 | 2.60 |
 | `real` | 101-103 | 1.06 (1.08) | 1.25 | 1.16 | 2.26 |
 | `real-going` | 101-103 | 1.04 (1.32) | 1.25 | 1.18 | 2.39 |
 | `field` | 101-103 | 1.19 (1.20) | 1.15 | 1.14 | 2.31 |
 
 The last three have no joint hunts, since their tests keep their order.
+
+## What is left
+
+- **`real-suite` misses both aims for its waits.** Seeds 1 and 2 had flattered it. On its worst day, one change failed only with two others just ahead. Four neighbours were suspected in turn, so most builds lacked a partner, and the culprit was found after 139 minutes. No guess has two partners. The other days were not traced.
+- **A defect of many tests is often vetoed.** No name recurs among its failures, so a control's flake looks like them, and the [full proof](nameless-failures.md) must come first.
+- **Joint hunts accuse 20 to 50 good changes a day** for some minutes. Each restarts the builds behind it.
+- **A queue of over 1,200** has no joint hunts. They could be weighed in overlapping stretches of it.
