@@ -47,6 +47,11 @@ Format 6 was refused at first, as another gate's. Its fence says where the gate 
 | [Refused changes](refused-changes.md) | The records `refused` and `awaited`, the reason `refused`, and `State.awaited_instead`. A landing may have no steps of its own. |
 | [Returns after a check](returns-after-a-check.md) | The forge's rows `return/ID`, `renewed` in a pull request's row, and keys that end in `~after-ID` |
 | [Restores](confirmed-restores.md) and [undated requests](undated-requests.md) | `RestoreMark.overwrote`, `HeldPause.is_restored`, and the rows `withdrawn/COMMIT` |
+| [The verdict first](verdict-first.md) | The records `upheld` and `lapsed`. `is_pending`, `failures` and `controls` of a rejection. The purposes `proof` and `proof_control`, and `Build.is_kept`. A change's `failed_early`, `upheld_by` and `lapsed`, an appeal's score, and their thresholds. An ending is written again when it is upheld. `State.ladders` is gone, and ladders' records replay as nothing. The origin has refs under `@failed/`. |
+| [Short outages](outages.md) | The purpose `canary`, `Build.in_outage`, `State.outage` and `outage_spans`. The threshold `early_failures` is 0 in old terms, which turns them off. |
+| [A bounded store](bounded-store.md) | The row `moved`, and the origin's ref `@archive`, whose segments carry the format. A row that the store lacks may be there. The row `drains-serial` is shared by all gates, and is in no backup. |
+| [Admission](admission.md) | Version 3 of a pin's tag, which is compact for deep stacks |
+| [Promotions](three-kinds-of-job.md#a-promotion-keeps-the-base) | `Change.kept_base` |
 | Reports and sign-in | `State.past_pauses`, and the rows of refresh tokens, which all gates share and no backup has |
 
 Three texts have a meaning when they are read back, so rewording one needs a migration: the pause and the reason of builds in [outside losses](outside-losses.md), and the note of a withdrawal for a pending check.
