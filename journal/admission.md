@@ -127,3 +127,4 @@ The client also stopped waking each late request twice a second to ask whether i
 - **Handshakes.** The aim of 0.6 over TLS is missed. Each open request has its own connection, from a standby too. The leader's 3,300 callers and 2,000 forwarded connections need 27 s of its thread here, and the approvals 13 s, which allows 250 a second. Forwarding many approvals on one connection would save 10 s. It needs a new message between coordinators, with replies in any order.
 - **A burst of 500** is mostly the wait for its handshakes, and then for one fetch and one push.
 - **The command line** starts in 0.35 s of CPU, or 0.1 s for `--help`. Importing aiohttp is half of that. It was left alone.
+  In one run of `benchmarks/latency.py` with 1,000 queued, that start was most of each ordinary command's 0.4 to 0.55 s. `up` took 1.5 s, `audit` 1.1 s, a page 0.7 s at most, and the slowest request 0.14 s.
