@@ -92,5 +92,5 @@ The price, which was not measured on whole days, is up to seven passes for a cha
 
 - A retry of a failed commit takes two runs where the pool has room, and seven in a pool of one build. A new commit starts afresh, and so does a change that failed behind one which had not passed, or behind one that is then withdrawn.
 - A change that makes a known flaky test fail most runs still needs only as many passes as failures.
-- On eight drawn days of a crowded pool, with 32 builds and a fifth of the changes broken, the mean p99 was 269 minutes against 260, and single days moved by up to 34 either way. On the day that `test_the_slowest_wait_of_a_plain_day` plays, it went from 272 to 306, though only one tree waited for a second pass, far from the front. Two ways to spare that tree's extra build both gave 311, and were dropped.
+- On eight drawn days of a crowded pool, with 32 builds and a fifth of the changes broken, the mean p99 was 269 minutes against 260, and single days moved by up to 34 either way. On the day that `test_the_slowest_wait_of_a_plain_day` plays, it went from 272 to 306, though only one tree waited for a second pass, far from the front. Two ways to spare that tree's extra build both gave 311, and were dropped. Since small pools give pending verdicts, that day is within its limit of 295 again.
 - The referee checks the simplest case, one pass after a failure that nothing else can explain. The audit does not check this rule.

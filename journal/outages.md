@@ -1,7 +1,7 @@
 # Short outages of the test system
 
     python -m benchmarks.outage_days named --seeds 1-50
-    python -m benchmarks.outage_days nameless --seeds 1-20 --without canaries
+    python -m benchmarks.outage_days named --seeds 1-14 --without canaries
 
 ## The problem
 
@@ -34,11 +34,18 @@ Later failures get no canary, since it would arrive after most outages have ende
 
 ## Measured
 
-Each of these days has 110 minutes at 350 approvals an hour, a quarter of whose breaks are compile errors, and three outages of 1 to 10 minutes. Nothing was tuned on them. None broke a promise, or gave a good change a failing verdict.
+Each of these days has 110 minutes at 350 approvals an hour, a quarter of whose breaks are compile errors, and three outages of 1 to 10 minutes. Nothing was tuned on them. None of the 100 days with canaries broke a promise, or gave a good change a failing verdict.
 
 | Job | Days | p99 over the floor: median, worst | Median wait | Runs per change |
 | --- | --- | --- | --- | --- |
 | Parallel, and names its tests | 50 | 1.12, 1.86 | 58.5 | 2.59 |
+| The first 14 of those | 14 | 1.11, 1.78 | 58.7 | 2.54 |
+| The same, without canaries | 14 | 2.02, 2.57 | 97.2 | 2.50 |
+| Names no tests | 50 | 1.91, 3.83 | 79.1 | 3.06 |
+| The first 13 of those | 13 | 1.63, 3.33 | 79.8 | 3.13 |
+| The same, without outages | 13 | 1.65, 3.08 | 72.8 | 3.20 |
+
+Every day ended. Without names, 19 days of 50 are over twice their floor, but such days are about as slow with no outage at all. That is the known cost of blame and of vetoes without names.
 
 Each step was measured on seeds 1 to 5 of `outages`, on which we tuned. The figures are p99s in minutes, and the floors are 69, 76, 75, 78 and 84.
 
