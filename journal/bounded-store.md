@@ -28,6 +28,34 @@ A deciding build holds a job's output, and anyone who can fetch can read the ori
 Nearly every look-up of a key is for a new one, and must show that none of hundreds of segments has it. Each segment lists 39 bits of a hash for each row, and each coordinator keeps those in a few sorted arrays.
 A miss reads nothing. A hundred numbered rows share an entry, so the arrays take about 9 bytes a change.
 
+## Measured
+
+`python -m benchmarks.store_bound --store sqlite --changes 10000000` ran on one core of a busy machine, at about a million changes in ten minutes. It was stopped at 6 million for want of time, and its last checks were then run on 300 changes.
+The rows are copies of one real change with four shards, with fresh ids, hashes, titles and times. The limit is two rounds' rows.
+
+| Ended changes | Rows in the store, at its largest | Their MiB | The store's file | The origin's archive | Without moving, projected |
+| --- | --- | --- | --- | --- | --- |
+| 100,000 | 300,088 | 87 | 109 | 0 | 109 |
+| 200,000 | 600,089 | 174 | 218 | 27 | 218 |
+| 1 million | 600,089 | 174 | 219 | 243 | 1,090 |
+| 3 million | 600,089 | 175 | 219 | 785 | 3,270 |
+| 5 million | 600,089 | 175 | 219 | 1,327 | 5,450 |
+| 6 million, in the middle of a round | 400,089 | 92 | 219 | 1,622 | 6,540 |
+| 10 million, projected | 600,089 | 175 | 219 | 2,700 | 10,900 |
+
+The record and the builds that decided nothing come on top, within their own limits. On etcd only 3,000 changes were moved, with rounds of 1,000, so its file's size is not measured.
+
+| At 6 million | |
+| --- | --- |
+| Wrong answers for 300 changes, their builds and their keys, before and after a restore | 0 and 0 |
+| A change or a build through the API: typical, and the slowest 1% | 8 and 79 ms, and 11 and 124 after the restore |
+| An old key approved again | 47 and 174 ms, and 111 and 321 |
+| To find that a key is new | 0.08 ms |
+| The index of 718 segments | 51 MiB, read in 2.3 s |
+| From the start of a coordinator with no copy to its first old verdict | 27 s |
+| A backup, and its restore | 77 MiB in 8 s, and 20 s |
+| A round, which at the target's rate comes once a day | 32 to 44 s, and once 126 on a crowded core |
+
 ## What it costs
 
 - A backup of the store is no longer whole without the origin's ref, or a coordinator's copy of it.

@@ -24,6 +24,26 @@ The limit is what a 2 s lease needs: two small writes a second by each leader, a
 | One lease for each coordinator | A frozen gate would keep it. Restores and campaigns would need a second idea of who leads. | Not built |
 | **Batch the requests as they are** | etcd takes a transaction of transactions, so each renewal keeps its own fence, and no rule of the store changed. Without a batcher, a gate goes straight to the store. | Chosen |
 
+## Measured
+
+`python benchmarks/gates.py idle` runs every gate, on three coordinators, etcd, six cells and 3,000 workers. The machine had 32 cores.
+
+| | Before, 24 gates on 20 cores, three runs | After, 200 gates on 8 cores, one run |
+| --- | --- | --- |
+| Cores: coordinators, store and cells | 1.40, 1.54 and 0.08, at the median | 1.64, 1.39 and 0.30 |
+| In all, beside the aim of 3 for 200 | 2.7 to 3.5, and about 22 for 200 | **3.33** |
+| Memory on the coordinators | 1.7 GiB | 13.3 GiB |
+| Leaders that kept their term | All | All 200 |
+| One gate's leader is killed, until the next answers, beside a lease of 2 s | 2.1 to 3.2 s | 2.9 to 3.3 s |
+| A coordinator is killed, until all its gates have leaders | 2.8 to 3.1 s for 12 to 16 | 21 s for 67 |
+
+**The aim was missed by a tenth, and these runs do not show that a failover is no slower.** The later commit ran beside two other benchmarks that filled the other 24 cores, which was my mistake. Two more such runs did not end within 262 s, and in one of them etcd stopped answering and 66 terms ended.
+On 40 gates, batching, the drains' row and the first rests left 0.011 cores for each gate and 0.7 for the store and batchers. The changes were not measured one by one.
+
+What stands in the way: etcd and its guards take 0.3 cores with no gate, and their JSON gateway about a core for the batches. A leader still wakes for a heartbeat to and from each cell every second. Taking over costs an idle gate about a second of processor time, so a dead coordinator's gates are limited by the cores.
+
+**That no gate starves among 200 is not shown.** `gates.py crowd` is meant to show it. Its one full run, on 12 cores of that crowded machine, did not end in time, and neither did one of 40 gates on four busy cores. The sharing of workers is unchanged since [its runs with 16 gates](several-gates.md#figures).
+
 ## What went wrong
 
 - The first start of 200 gates on four cores never ended. Six hundred processes starved the batcher and etcd, and 53 of 63 leaders lost their term. Now only as many gates start or take over at once as there are cores (`runtime/places.py`). A gate with a queue, or with a request waiting, skips that line.

@@ -65,7 +65,7 @@ The machine's load was 75 to 85. In the first, main's builds waited up to minute
 
 On 32 idle cores, `python benchmarks/gates.py day --hours 1.5 --speed 80` played the full load, alternately alone and among 16, at f0bc7df2. On seeds 9601 to 9603, main's p99 was 106, 80 and 77 minutes among 16, against 102, 80 and 82 alone. Those ratios of 1.04, 1.00 and 0.94 meet the target. No audit found a breach, and a quiet gate's change started within 3 real seconds.
 
-`python benchmarks/gates.py idle` compares 2 gates with 16, on three coordinators, six cells and 3,000 workers.
+Idle gates have [since become cheaper](idle-gates.md). At first, `python benchmarks/gates.py idle` compared 2 gates with 16, on three coordinators, six cells and 3,000 workers.
 
 | | Coordinators, with git | Store | Cells | Memory on the three coordinators |
 | --- | --- | --- | --- | --- |
