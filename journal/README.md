@@ -76,6 +76,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [making-way](making-way.md): When a leader makes way
 - [overload](overload.md): Keeping a busy leader in place, and its standbys warm
 - [one-way-in](one-way-in.md): One way in for events, one value for a pause, and one state for the branch
+- [failover-under-load](failover-under-load.md): Where a take-over's time goes with 10,000 queued
 - [layout](layout.md): Parting restores from failover, and the origin and the leader by job
 - [cluster-cpu](cluster-cpu.md): Where a cluster's processor time went
 - [store-design](store-design.md): One store over SQLite and etcd
