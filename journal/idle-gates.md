@@ -37,7 +37,9 @@ The limit is what a 2 s lease needs: two small writes a second by each leader, a
 | One gate's leader is killed, until the next answers, beside a lease of 2 s | 2.1 to 3.2 s | 2.9 to 3.3 s |
 | A coordinator is killed, until all its gates have leaders | 2.8 to 3.1 s for 12 to 16 | 21 s for 67 |
 
-**The aim was missed by a tenth, and these runs do not show that a failover is no slower.** The later commit ran beside two other benchmarks that filled the other 24 cores, which was my mistake. Two more such runs did not end within 262 s, and in one of them etcd stopped answering and 66 terms ended.
+**The aim was missed by a tenth.** The later commit ran beside two other benchmarks that filled the other 24 cores, which was my mistake. Two more such runs did not end within 262 s, and in one of them etcd stopped answering and 66 terms ended.
+The slower failover was real. With 8 gates of each commit side by side, seven kills took 2.76 s at the median before, and 3.11 after. Looking more often did not help. A new leader was waiting for four batches to read the drains.
+Its first reading, and the look that finds a lease run out, now go straight to the store. That gave 2.76 s (2.4 to 3.2) against 2.83 (2.5 to 3.2). The 200 were not run again. On four busy cores, 24 gates took 0.94 cores.
 On 40 gates, batching, the drains' row and the first rests left 0.011 cores for each gate and 0.7 for the store and batchers. The changes were not measured one by one.
 
 What stands in the way: etcd and its guards take 0.3 cores with no gate, and their JSON gateway about a core for the batches. A leader still wakes for a heartbeat to and from each cell every second. Taking over costs an idle gate about a second of processor time, so a dead coordinator's gates are limited by the cores.

@@ -64,6 +64,7 @@ BROWSED_ROWS = 32
 # A page of small rows takes many scans, so from a distant store it is cut short.
 BROWSE_SECONDS = 2.0
 MOVED_ROWS_AT_ONCE = 2000
+DECIDING_SECONDS = 0.1
 
 
 class FencedStore:
@@ -92,7 +93,9 @@ class FencedStore:
         self._sign_outs: tuple[bytes | None, dict[str, float]] = (None, {})
 
     async def leader(self) -> Term | None:
-        rows, live = await self._observe(self._routine)
+        # The look that finds a lease run out waits for no batch.
+        is_deciding = 0 <= time.monotonic() - self.last_seen().lease_ends_at < DECIDING_SECONDS
+        rows, live = await self._observe(self._backend if is_deciding else self._routine)
         return _term(rows[TERM]) if live else None
 
     def last_seen(self) -> Sight:
@@ -210,7 +213,9 @@ class FencedStore:
         await announce_drains(self._backend)
 
     async def drains_of(self, gates: Sequence[str]) -> dict[str, frozenset[str]]:
-        [serial] = await whole_of(self._routine).get([layout.DRAINS_SERIAL])
+        # A new leader waits for its first reading, so that goes in no batch.
+        whole = whole_of(self._routine if self._drains[1].keys() >= {*gates} else self._backend)
+        [serial] = await whole.get([layout.DRAINS_SERIAL])
         known = self._drains[1] if serial == self._drains[0] else {}
         names, unread = (
             (*layout.DRAINS, layout.REPLACED_DRAINS),
@@ -218,7 +223,7 @@ class FencedStore:
         )
         keys = [prefix_of(gate) + name for gate in unread for name in names]
         parts = (keys[first : first + BATCH_ROWS] for first in range(0, len(keys), BATCH_ROWS))
-        rows = itertools.chain(*await all_of(map(whole_of(self._routine).get, parts)))
+        rows = itertools.chain(*await all_of(map(whole.get, parts)))
         for gate, restored, lasting, replaced in zip(unread, rows, rows, rows, strict=True):
             counted = [lasting] if lasting else [restored, replaced]
             known[gate] = layout.drained_in(*counted) if any(counted) else None
