@@ -99,3 +99,12 @@ def test_a_broken_change_is_confirmed_by_the_next_leader(gate, project, job, wai
     assert "tollgate_confirmed_total 1.0" in metrics(gate)
     gate.check_promises()
     assert {"short-rule", "pending"} <= gate.json("audit")["checked"].keys()
+
+
+def test_a_wait_that_a_newer_approval_ends_names_it(gate, project, job, waiting, tmp_path):
+    api, command = gate.api, waiting(good := project.branch("good.db"))
+    assert api.endings(2, api.approve(project.branch("behind"))) == ["failed", "merged"]
+    until(lambda: "not yet confirmed" in (tmp_path / "out").read_text())
+    newer = api.approve(project.branch("fix", on=good))
+    assert command.wait(DEADLINE_SECONDS) == 1
+    assert f"approved again since, as change {newer}" in (tmp_path / "out").read_text()

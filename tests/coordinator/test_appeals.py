@@ -316,3 +316,17 @@ async def test_webhooks_reports_and_metrics_tell_of_an_overturn(site, hook, pull
     assert receiver.taken[-1]["change"]["retried_as"] == (2 if pull else None)
     assert (await site.ask(lambda service: service.report(2, 10))).total.overturned == 1
     assert b"tollgate_overturned_total 1.0" in leader.leader._metrics.render({})
+
+
+@pytest.mark.parametrize("pull", [7, None])
+async def test_slack_is_told_whether_it_has_returned_and_of_no_partner(site, hook, pull):  # noqa: F811
+    slack = hook(events=("overturned",), format="slack")
+    state = (await site.elect()).leader.engine.state
+    failed = await fails(site, pull=pull)
+    state.changes[failed.id].passed_alone = failed.build
+    assert "passes alone" in (await site.change(failed.id)).verdict
+    trouble_ends(site)
+    await until(lambda: slack.taken)
+    text, change = slack.taken[0]["text"], await site.change(failed.id)
+    assert f"overturned, and it is {'queued again as change 2' if pull else 'not queued again'}:" in text
+    assert change.verdict in text and "alone" not in text and not change.passes_alone

@@ -28,6 +28,7 @@ PROOF_IS_RUNNING = (
     f"**This verdict is {NOT_CONFIRMED}.** It came before the full proof, so that others need not wait."
     " This comment will say when that proof has confirmed it."
 )
+PARENTS_PROOF_IS_RUNNING = f"**That failure is {NOT_CONFIRMED}.** Its full proof is still running."
 PROOF_IS_COMPLETE = "The full proof has confirmed this verdict."
 RETURNS_WITH_ITS_BOTTOM = (
     "What it is built on has left the queue only for a pending check. Once that returns, so may this pull"
@@ -84,7 +85,19 @@ def proof_of(change: ChangeView) -> str:
     """What the comment on a failure says of a proof that follows the verdict."""
     if change.confirmation == "pending":
         return PROOF_IS_RUNNING
+    if change.awaits_proof:
+        return PARENTS_PROOF_IS_RUNNING
     return PROOF_IS_COMPLETE if change.upheld_by else ""
+
+
+def outlives_its_proof(comment: str, change: ChangeView) -> bool:
+    running = (PROOF_IS_RUNNING, PARENTS_PROOF_IS_RUNNING)
+    return any(each in comment for each in running) and proof_of(change) not in running
+
+
+def is_barred_layer(change: ChangeView) -> bool:
+    """Whether it has failed for another change, and will not follow that one back."""
+    return change.reason == "parent" and bool(change.no_return)
 
 
 class Messages:
@@ -135,7 +148,7 @@ class Messages:
         test = _in_brief(_failed_tests(story))
         cause = failure_cause(change.reason or "tests", change.because_of, change.passes_alone)
         cause = change.note if change.note and change.reason == "conflict" else cause
-        failed = f"Failed, {NOT_CONFIRMED}" if change.awaits_proof and change.confirmation else "Failed"
+        failed = f"Failed, {NOT_CONFIRMED}" if change.awaits_proof else "Failed"
         why = _line(f"{failed}: {f'{test}, as {cause}' if test and change.because_of else test or cause}")
         return CommitStatus("failure", why, link, detail)
 
@@ -183,8 +196,8 @@ class Messages:
         return f"{promise}\n\n{_block(_no_return(change))}"
 
     def stays_out(self, change: ChangeView) -> str:
-        fact = f"The gate will not queue {self.name(change)} again by itself: {change.no_return}."
-        return f"**Still failed.** {fact} To queue it again, {self._ways}."
+        fact = f"The gate will not queue {self.name(change)} again by itself:"
+        return f"**Still failed.** {fact}\n\n{_block(change.no_return)}\n\nTo queue it again, {self._ways}."
 
     def acceptance(self, command: Event, change: ChangeView | None, obstacle: str) -> str:
         waiting = f"**Waiting.** It will be queued once this is settled:\n\n{_block(obstacle)}"

@@ -15,13 +15,15 @@ from tollgate.forge.look import Look
 from tollgate.forge.messages import (
     NOT_LANDED,
     NOT_QUEUED,
-    PROOF_IS_RUNNING,
+    RETURNS_IF_CLEARED,
     Messages,
     answer_marker,
     appeal_marker,
     comments_by,
+    is_barred_layer,
     marker,
     obstacle_marker,
+    outlives_its_proof,
     voided_by,
 )
 from tollgate.forge.terms import left_for_a_check
@@ -131,7 +133,7 @@ class Report:
         is_untold = not (said or queued) and (due or change.id in look.watched)
         # A status belongs to the commit, which may have been queued again for another pull request.
         is_newest = self._newest.get(change.commit, change.id) == change.id
-        has_had_its_proof = said and PROOF_IS_RUNNING in said.text and change.confirmation != "pending"
+        has_had_its_proof = said and outlives_its_proof(said.text, change)
         if (is_untold or has_had_its_proof) and change.commit != pull.head and is_newest:
             yield SetStatus(change.commit, self._messages.ending(self._stories[change.id]))
         if not said and (overtaken := self._overtaken(change)):
@@ -140,10 +142,12 @@ class Report:
             story = self._stories[change.id]
             # The partner that it fails with may be found, or ruled out, after the verdict.
             has_new_cause = said and change.reason == "tests" and self._messages.cause(story) not in said.text
-            if not said or has_new_cause or has_had_its_proof:
+            promises_too_much = said and RETURNS_IF_CLEARED in said.text and is_barred_layer(change)
+            if not said or has_new_cause or has_had_its_proof or promises_too_much:
                 yield Comment(self._messages.comment(story, leaves_out=leaves_out), replaces=said)
 
     def _tell_of_appeal(self, change: ChangeView) -> Iterator[Write]:
+        is_stranded = is_barred_layer(change) and change == self._current and self._pull.state == "open"
         if change.confirmation == "overturned" or change.retried_as:
             latest = self._look.latest or change
             is_superseded = self._pull.state == "merged" or latest.state in ("queued", "merged")
@@ -151,7 +155,7 @@ class Report:
             text = self._messages.cleared(change, is_superseded=is_superseded)
         elif change.called_off and not self._look.elsewhere:
             opening, text = appeal_marker(change, "called off"), self._messages.called_off(change)
-        elif change.no_return in NOT_REBUILT and not self._look.elsewhere:
+        elif (change.no_return in NOT_REBUILT or is_stranded) and not self._look.elsewhere:
             opening, text = appeal_marker(change, "ended"), self._messages.stays_out(change)
         else:
             return

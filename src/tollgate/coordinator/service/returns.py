@@ -46,6 +46,8 @@ class Returns:
     bridge: Bridge | None = None
     # By change: when to try it next, and how long the wait before that is.
     _put_off: dict[int, tuple[float, float]] = field(default_factory=dict)
+    # Each change that waits for its parents: its pull request, and what that was last told.
+    _layers: set[tuple[int, int, str | None, str]] = field(default_factory=set)
 
     def observe(self, records: Sequence[r.Record]) -> None:
         kinds = (r.Upheld, r.Overturned, r.CalledOff, r.AppealDropped)
@@ -60,7 +62,10 @@ class Returns:
         self._tell_authors(
             each
             for each in state.changes.values()
-            if each.confirmation == "overturned" or each.retried_as or each.no_return in NOT_REBUILT
+            if each.confirmation == "overturned"
+            or each.retried_as
+            or each.no_return in NOT_REBUILT
+            or (each.reason == "parent" and each.no_return)
         )
 
     def _tell_authors(self, changes: Iterable[Change]) -> None:
@@ -68,10 +73,21 @@ class Returns:
             if self.bridge and change.pull:
                 self.bridge.follow(change.id, change.pull)
 
+    def _tell_layers(self, bridge: Bridge) -> None:
+        """No record names them. What they are told changes with the changes beneath them."""
+        state = self._engine.state
+        waiting = (state.changes[id] for id, appeal in state.appeals.items() if not appeal.tree)
+        layers = {(each.id, each.pull, each.confirmation, each.no_return) for each in waiting if each.pull}
+        for id, pull, *_ in layers ^ self._layers:
+            bridge.follow(id, pull)
+        self._layers = {*layers}
+
     async def run(self) -> NoReturn:
         state = self._engine.state
         while True:
             await rest(LOOK_SECONDS)
+            if self.bridge:
+                self._tell_layers(self.bridge)
             won = state.indexes.won_appeals
             self._put_off = {id: times for id, times in self._put_off.items() if id in won}
             for id in sorted(won):

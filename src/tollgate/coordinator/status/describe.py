@@ -63,7 +63,7 @@ def describe_change(
         view.state, view.ended_at, view.note = change.state, change.ended_at, change.note
         view.build, view.reason, view.merged_as = change.build, change.reason, change.merged_as
         view.withdrawn_by = change.withdrawn_by
-        view.because_of, view.passes_alone = because_of(change), bool(change.passed_alone)
+        view.because_of, view.passes_alone = because_of(change), _passes_alone(change)
         view.evidence = _evidence(change)
         view.awaits_proof = change.confirmation == "pending" and change.id in gate.state.appeals
         view.verdict = _verdict(change, awaits_proof=view.awaits_proof)
@@ -117,12 +117,17 @@ def because_of(change: Change) -> tuple[int, ...]:
     return change.because_of or (change.needs if change.reason == "parent" else ())
 
 
+def _passes_alone(change: Change) -> bool:
+    """That hints at a partner, which an overturned verdict gives no reason to look for."""
+    return bool(change.passed_alone) and change.confirmation != "overturned"
+
+
 def _verdict(change: Change, *, awaits_proof: bool) -> str:
     name, note = f"Change {change.id}", change.note
     if change.merged_as:
         return f"{name} merged as {change.merged_as[:12]}" + (f": {note}" if note else "")
     if change.reason:
-        cause = note or failure_cause(change.reason, because_of(change), bool(change.passed_alone))
+        cause = note or failure_cause(change.reason, because_of(change), _passes_alone(change))
         if awaits_proof:
             cause += f". That {'failure' if change.reason == 'parent' else 'verdict'} is {NOT_CONFIRMED}"
         return f"{name} failed in build {change.build}: {cause}{_since_its_failure(change)}"
@@ -144,7 +149,9 @@ def _since_its_failure(change: Change) -> str:
         sequel = f". That verdict was overturned, since {why_overturned(change.lapsed)}"
     if change.retried_as:
         return f"{sequel}. The gate has queued it again as change {change.retried_as}"
-    if is_overturned or change.is_called_off or change.no_return in NOT_REBUILT:
+    # Somebody may be waiting for these to return.
+    is_barred = change.no_return and (change.failed_early or change.reason == "parent")
+    if is_overturned or is_barred or change.is_called_off or change.no_return in NOT_REBUILT:
         by = f" by {change.withdrawn_by}" if change.withdrawn_by else ""
         return f"{sequel}. The gate will not queue it again: {change.no_return}{by}"
     return ""

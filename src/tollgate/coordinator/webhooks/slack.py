@@ -9,7 +9,8 @@ from tollgate.base.wording import NOT_CONFIRMED, moment
 
 # Slack takes about one message a second, of up to 50 blocks.
 MOST_NOTICES, GAP_SECONDS = 20, 1.0
-MOST_CHARACTERS = 150
+# A verdict ends with why its change will not return.
+MOST_CHARACTERS, MOST_OF_A_VERDICT = 150, 300
 
 
 def message(notices: Sequence[Notice]) -> dict[str, object]:
@@ -35,8 +36,12 @@ def message(notices: Sequence[Notice]) -> dict[str, object]:
 
 def _headline(notice: Notice) -> str:
     """Only the gate's own words."""
-    if notice.change and notice.event in ("confirmed", "overturned"):
-        return f"The failure of change {notice.change.id} was {notice.event}"
+    if notice.change and notice.event == "overturned":
+        again = notice.change.retried_as
+        sequel = f"it is queued again as change {again}" if again else "it is not queued again"
+        return f"The failure of change {notice.change.id} was overturned, and {sequel}"
+    if notice.change and notice.event == "confirmed":
+        return f"The failure of change {notice.change.id} was confirmed"
     if notice.change and notice.change.confirmation == "pending":
         return f"Change {notice.change.id} failed, which is {NOT_CONFIRMED}"
     if notice.change:
@@ -47,15 +52,21 @@ def _headline(notice: Notice) -> str:
 
 
 def _details(notice: Notice) -> list[str | None]:
-    where = notice.branch if notice.gate == DEFAULT_GATE else f"{notice.gate}: {notice.branch}"
+    where = _line(notice.branch if notice.gate == DEFAULT_GATE else f"{notice.gate}: {notice.branch}")
     if change := notice.change:
-        return [change.title, change.author, None if notice.event == "merged" else change.verdict, where]
+        verdict = None if notice.event == "merged" else _line(change.verdict, MOST_OF_A_VERDICT)
+        return [_line(change.title), _line(change.author), verdict, where]
     assert notice.pause
     by, until = notice.pause.by, notice.pause.until if notice.event == "paused" else None
-    return [notice.pause.reason, by and f"set by {by}", f"until {moment(until)}" if until else None, where]
+    set_by = by and _line(f"set by {by}")
+    return [_line(notice.pause.reason), set_by, f"until {moment(until)}" if until else None, where]
+
+
+def _line(text: str, most: int = MOST_CHARACTERS) -> str:
+    """On one line, so that it can't pass for another notice."""
+    line = " ".join(text.split())
+    return line[:most] + "…" * (len(line) > most)
 
 
 def _escaped(text: str) -> str:
-    """On one line, so that it can't pass for another notice."""
-    line = " ".join(text.split())
-    return html.escape(line[:MOST_CHARACTERS] + "…" * (len(line) > MOST_CHARACTERS), quote=False)
+    return html.escape(text, quote=False)
