@@ -102,12 +102,13 @@ The ladders' tests, referee and mutations went with the ladders, and the audit s
 | A flapping service left none of 40 good changes undecided. | It may leave 12 of 400. | Accepted. The old seeds were lucky: those 400 give 8 at 3cb73294, and 4 now. |
 | A service that fails every fourth control confirmed no pending verdict. | It must now fail every second one. The rule and its test are both new. | Accepted, since the proof must end in a suite that merely flakes. It still asks for all that 0.6.0's plain proof did. |
 | Six stories of a first change that waits for its proof, and the cluster's two of a full proof, run only under `confirm_first`. | A pending verdict ends that wait. `cluster/test_pending_verdicts.py` kills the leader under the default. | Accepted |
-| Any nameless failure of a control vetoed the short rule. | It does not if eight builds had failed one named test before it began, and a later one fails that test again. | It is tested and promised, but it narrows the rule that any doubt waits for the full proof. |
+| A flapping service failed none of 3,000 slower good trees in a small pool (`lab/test_one_cause.py`). | It is a strict expected failure. I found 2 wrong verdicts in the first 683, and 3 in 881 under `confirm_first`. | **Not accepted.** No redesign calls for it, and the full proof itself has become worse. It is an open bug. Another test still limits the rate to 1%. |
 | The promises assume that the gate's refs and every coordinator's disk are not lost together. | Old verdicts now leave the store. | It follows from the bounded store, and it is a weaker guarantee. |
-| With `selects_tests`, a broken change that adds a file pauses merging beside a red package. | It was moved from the known issues to the promises' assumptions. | **Not accepted,** since 0.6.0 failed that change. It is listed as an open bug again, and its expected failure stands. |
+| With `selects_tests`, a broken change that adds a file pauses merging beside a red package. | It was moved from the known issues to the promises' assumptions. | **Not accepted,** since 0.6.0 failed that change. It is an open bug again, and no longer an assumption. |
 
-There is one new expected failure, for pip's cache, and it is a case that had no test before. Several others now pass, and the limits on waits are tighter.
+The only other new expected failure is for pip's cache, and that case had no test before. Several others now pass, and the limits on waits are tighter.
 The coordinator's tests that now wait for a confirmation, or accept an early verdict, keep their assertions. The mutation for the order of heavy approvals went with a condition that was redundant.
+An exemption from the short rule's veto for nameless controls was taken back after I had questioned it.
 
 ### What nothing checks
 
