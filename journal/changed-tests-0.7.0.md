@@ -75,7 +75,7 @@ A second, model-run reader has since read these edits, and found no check lost. 
 
 ## The second reading: pending verdicts, the policy and the cluster's limits
 
-A second, model-run reader, who wrote none of this work, read every edit and deletion of a test, a mutation, a referee, the audit, the independent check and the promises, from 3cb73294 to 831f5fd0. This is its account.
+A second, model-run reader, who wrote none of this work, read every edit and deletion of a test, a mutation, a referee, the audit, the independent check and the promises, from 3cb73294 to a2be8e22. This is its account.
 
 The five promises are word for word as they were. The outage at every offset passes under `confirm_first` with the same offsets and assertions. By default it ends with the good change merged, and so does the short rule's worst case.
 The ladders' tests, referee and mutations went with the ladders, and the audit still checks an old ladder's record.
