@@ -53,3 +53,47 @@ So the thing to change is how changes wait for each other, and not what the mach
 ## With the verdict first
 
 The second question for separate machines is whether the [verdict that comes first](verdict-first.md) holds at the largest size. On `target` it starts about a dozen builds for each of several hundred suspects, and keeps their proofs going afterwards. One machine [has never played that day to its end](target-on-machines.md), so this takes the smallest layout that did then.
+
+### The largest day
+
+This is one whole `target` day at commit 84cbd575, half way through that work: seed 28002, 13,000 approvals, 2 million files and 20,000 workers on 18 hosts, at 7 times its speed. It has preempted machines, an outage, the loss of a fifth of the machines at once, and the leader's death.
+The audit found every promise kept, without the workers' logs. Of 394 early verdicts, 388 were upheld and none overturned. The other six were still pending when I stopped the run, 70 minutes after its last verdict.
+
+**The p99 wait was 166 minutes, against a limit of 100, or 1.66 times.** The median was 130 against 78. The simulator gives 126 and 95 for the same day, so it was wrong by a third.
+
+| Minutes | Half | 90% | 99% | The last | Mean | Mean of the slowest 1% | The simulator's mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **Until a build of the deciding tree is planned** | **69.0** | **111.3** | **123.4** | **124.1** | **71.4** | **122.1** | 43.1 |
+| Until that starts | 0.1 | 1.2 | 10.5 | 16.6 | 0.8 | 0.7 | 0.0 |
+| Until the deciding build starts | 0.0 | 28.7 | 44.6 | 82.6 | 4.2 | 0.0 | 0.7 |
+| The deciding build | 37.5 | 38.5 | 39.3 | 75.1 | 35.7 | 35.6 | 35.7 |
+| Behind a change that merges | 0.6 | 1.8 | 35.0 | 37.2 | 1.6 | 2.1 | 0.5 |
+| Behind a change that fails | 6.0 | 25.6 | 69.9 | 102.3 | 11.7 | 6.0 | 13.8 |
+| The whole wait | 129.8 | 156.2 | 166.0 | 166.8 | 125.5 | 166.4 | 93.9 |
+| The limit | 77.7 | 92.9 | 100.1 | 101.9 | 77.9 | | |
+
+| The machinery, in real seconds | Half | 90% | 99% | The last |
+| --- | --- | --- | --- | --- |
+| An acknowledgement | 1.2 | 1.8 | 4.3 | 9.6 |
+| A build's plan to its merge | 0.0 | 0.7 | 2.9 | 15.5 |
+| Its merge to its start, with any wait for workers or for an outage's end | 0.7 | 7.4 | 88.8 | 145.7 |
+| A push | 0.8 | 1.9 | 6.6 | 6.6 |
+
+| Hosts, until 90% of the changes had ended | Computing | Network | Disk | Stolen | Idle | MiB/s sent | Busiest role, cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The coordinators', 6 cores each | 12 to 29% | 1% | 1% | 1 to 4% | 68 to 83% | 0.3 to 2.5 | The leader's own process, at most 0.8 over two minutes |
+| Four cells', 3 cores each | 13 to 19% | 1% | 0% | 1 to 3% | 78 to 86% | 2.5 to 3.7 | A cell, 0.14 |
+| Ten workers', 2 cores each | 18 to 21% | 1% | 0% | 0 to 1% | 77 to 81% | 0.1 | A machine, 0.05 |
+
+The workers themselves were the scarce thing. Nearly all were busy from about minute 140 to 225. Of their time, 28% went to scouts, 24% to chain builds that failed, 18% to those that passed, 17% to controls and later proofs, and 12% to chain builds that were cancelled.
+A new leader was elected 2.1 s after the last one's last record. It planned its first build after 4 s, and started one after 13 s.
+
+**Why the last were last: faults at the front, and then a full pool.** The queue stood still for over ten minutes eight times. I traced three of those.
+
+| Minutes | The first change was | What was done afterwards |
+| --- | --- | --- |
+| 99 to 111 | A suspect, of whose three first controls one flaked and one straggled | [More first controls](large-days.md) when hundreds wait |
+| 118 to 162 | A suspect with ten named failures. The outage failed one of its controls, which went unexcused, and so vetoed the short rule. | [Excuses reach further back](outages.md). The simulator's outage struck every machine at one instant, which had hidden this. |
+| 162 to 187 | A hang that lost four of its ten builds with their machines, and so needed a second hour | More spares for a hang |
+
+Meanwhile the queue grew to 10,000. I did not trace the longest later stall, from minute 188 to 225, which ended with a landing. **The day has not been played again on machines since those three changes.**
