@@ -76,16 +76,24 @@ The later column also has the outage canary, which came at the same time.
 The counts are small, but together they suggest that a service which flaps all day now fails more good changes. So that aim was not shown to be met.
 We read three of those cases. In one, failed canaries did not count as doubts, as failed controls would have. In another, close rounds put nine failures into one bad spell, so rounds now stay close only up to one doubt. The table is from before that, and before the last change to the restart below.
 
-On the final code, a small pool still confirmed at least 6 wrong verdicts in the first 3,000 suspects of the second row, where it had confirmed none. That is an open bug.
-Three of the six had their full proof first, so the early verdict is not the only cause. In two of those, canaries failed in place of the controls that used to turn main red and begin the proof anew.
-Two others were confirmed though their trees had passed several times, since a score of 11 is out of reach while a service flaps. Counting failed canaries as doubts is the next thing to try.
+A test then found at least 6 wrong verdicts in the first 3,000 suspects of the second row, in a small pool, where there had been none. Reading them showed five causes:
+
+| Cause | Remedy | Left of 3,000 |
+| --- | --- | --- |
+| Canaries failed in place of the controls that used to turn main red, so nothing began the proof anew. | An outage that a canary has met begins the counts anew. | |
+| A tree was confirmed though it had passed several times, among controls that failed. | Once it has passed, one failed control for every six passes begins the counts anew. | 2 |
+| The four steps ran one control where the policy asked for copies, so main was not found red. | A small pool keeps the copies. After the verdict, a tree that earlier trouble had struck also takes 12 of each. | 2 others |
+| Failed rebuilds confirmed a tree that mostly passed its usual runs. | Only the usual runs count while that is so. | 1 |
+| A control that an outage had struck no longer made the tree's lone failure a known one, so its first pass did not land it. | It does again, though it forgives nothing. | 0 |
+
+Those are the seeds that the remedies were found on. The next 3,000 gave 1. Some suspects that were failed are now only undecided after the model's twelve hours. The other rows, and the waits, were not measured again.
 
 ## What went wrong on the way
 
 - **False doubts were the whole tail.** With about eight controls for each suspect, one of them often flakes, and each veto costs one or two hours. Three kinds of "alike" were too wide: a known flaky test that the suspect failed beside a steady one, any named flake beside a hang, and any named flake beside a defect that goes by several names. So was the pass of a single shard. A job that names no tests still has this cost.
 - **A day on real machines found another.** A short outage failed one control, with no name, 22 minutes after ten builds had all failed one named test. That veto held 7,000 changes for 44 minutes. We briefly exempted such a control once a later build had failed that test again, and took that back, since any doubt must go to the full proof. The outage's excuses now reach back far enough to cover it.
 - **One was too narrow.** A control that had since been excused did not veto, though it had failed while the eight builds ran.
-- **A flapping service got verdicts confirmed.** In the queue, failing controls turn main red, which begins a proof anew. Nothing did that after the verdict, and a small pool confirmed 7 wrong verdicts in 600. A failed control now begins the counts anew, which left 1 in 700. Doing so for every failed control kept a suite with 10% flakes from ever confirming. Doing so once the tree had passed held a half-failing change for about 50 runs, as an independent, model-run tester found. So it now takes over one failed control for every two that passed.
+- **A flapping service got verdicts confirmed.** In the queue, failing controls turn main red, which begins a proof anew. Nothing did that after the verdict, and a small pool confirmed 7 wrong verdicts in 600. A failed control now begins the counts anew, which left 1 in 700. Doing so for every failed control kept a suite with 10% flakes from ever confirming. Doing so once the tree had passed held a half-failing change for about 50 runs, as an independent, model-run tester found. So it now takes over one failed control for every two that passed, or for every six once the tree has passed.
 - **Three flakes after an outage beat the late failures**, since they ended before two earlier builds could pass.
 - A proof's builds that stayed in a crowded pool made the gate wake at once, over and over.
 - A child's ending on the origin was not pending with its parent's.

@@ -20,7 +20,6 @@ def test_it_does_though_its_first_failure_straggles(seed):
     assert play(WORLDS["one outage, only controls 10 min later"], DECLARED, seed, "gate")[0] == "cleared"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_a_small_pool_fails_no_slower_tree_for_a_flapping_service():
     assert not any(play(SLOWER_AND_FLAPPING, SMALL, seed, "gate")[0] == "failed" for seed in range(3000))
 

@@ -213,7 +213,7 @@ class Planner:
         )
         needs = self._needs(candidate, Trial(order, failed, self.now), is_early=is_early)
         asked = copies
-        if needs.next_round_at or is_early:
+        if needs.next_round_at or (is_early and self.is_large):
             # The copies of one round would count once.
             copies = 1
         due = self._start_controls(candidate, needs, priority, copies) if needs.controls_first else None

@@ -21,7 +21,8 @@ OUT_OF_TIME = "its proof could not be completed within a day"
 CANT_BE_BUILT = "merging it again no longer gives the tree that failed"
 ONLY_SLOW = "a build that passed has since been as silent as the one that was stopped"
 # With fewer passed controls than this for each that fails alike, those are hardly flakes.
-PASSES_PER_FLAKE = 2
+# A tree that has passed too makes a flapping service far likelier.
+PASSES_PER_FLAKE, PASSES_PER_FLAKE_ONCE_PASSED = 2, 6
 
 
 class Wanted(NamedTuple):
@@ -37,11 +38,13 @@ def _since_last_doubt(order: Order) -> Order:
     What speaks for the change stays. A suite that merely flakes must not keep the proof from ending.
     """
     struck = order.failed_alike(order.controls)
-    may_flap = PASSES_PER_FLAKE * len(struck) > len(order.passed_controls)
+    may_flap = (PASSES_PER_FLAKE_ONCE_PASSED if order.passes else PASSES_PER_FLAKE) * len(struck) > len(
+        order.passed_controls
+    )
     since = max((each.ended_index for each in struck if may_flap), default=0)
     tries = [each for each in order.tries if each.state != "failed" or each.started_index > since]
     without = [each for each in order.controls if each.state != "passed" or each.started_index > since]
-    return Order(order.state, tries, without, order.own, has_one_diff=True) if since else order
+    return Order(order.state, tries, without, order.own, follows_verdict=True) if since else order
 
 
 class PendingProof:
@@ -53,7 +56,11 @@ class PendingProof:
         if suspect := state.candidates.get(appeal.suspect or 0):
             tries[:0] = filter(self._has_the_same_diff, state.chain_builds(suspect))
             without[:0] = filter(self._has_the_same_diff, controls.of(state, suspect))
-        self._order = _since_last_doubt(Order(state, tries, without, tries, has_one_diff=True))
+        # While it mostly passes as the queue would run it, only such runs can show that it is broken.
+        usual = [each for each in tries if not each.is_uncached]
+        if sum(each.state == "passed" for each in usual) > sum(each.state == "failed" for each in usual):
+            tries = usual
+        self._order = _since_last_doubt(Order(state, tries, without, tries, follows_verdict=True))
         self._hung = [each for each in tries if each.reason == "timeout"]
         # The verdict cites a build that ran as the queue's do.
         self._failed = [each for each in self._order.failures if not each.is_uncached]

@@ -38,13 +38,13 @@ class Order:
         controls: list[Build],
         own: list[Build],
         *,
-        has_one_diff: bool = False,
+        follows_verdict: bool = False,
     ) -> None:
-        """`own` are all the builds of that tree, hints included."""
+        """`own` are all the builds of that tree, hints included. After a verdict, all have one diff."""
         self.state, self.tries, self.controls, self.own = state, tries, controls, own
         self.failures = [each for each in tries if is_failure(state, each)]
         self.passed_controls = [each for each in controls if each.state == "passed"]
-        self._has_one_diff = has_one_diff
+        self.follows_verdict = follows_verdict
 
     @staticmethod
     def of(state: State, suspect: Candidate) -> "Order":
@@ -56,7 +56,7 @@ class Order:
         return failed_alike(controls, self.failures, self.state.flaky_tests)
 
     def runs_all_of(self, build: Build, other: Build) -> bool:
-        return self._has_one_diff or self.state.selects_all_of(build, other)
+        return self.follows_verdict or self.state.selects_all_of(build, other)
 
     @property
     def passes(self) -> list[Build]:

@@ -65,7 +65,12 @@ def lacking(order: Order) -> tuple[int, int]:
     if hangs_in_turn(order):
         to_fail = TIMEOUTS_IN_TURN
     to_pass = min(max(least, PASSES) + doubted, MOST_PASSES)
-    return max(0, to_fail - times_begun(failures)), max(0, to_pass - times_begun(order.passed_controls))
+    # An outage that a canary has met begins the counts anew, as a red main does. It may be one spell of many.
+    since = max((last for _, last in order.state.outage_spans), default=0)
+    failed, passed = (
+        [b for b in builds if b.started_index > since] for builds in (failures, order.passed_controls)
+    )
+    return max(0, to_fail - times_begun(failed)), max(0, to_pass - times_begun(passed))
 
 
 def lacking_late(order: Order, hoped_for: Sequence[Build] = ()) -> int:
@@ -115,7 +120,9 @@ def times_begun(builds: Sequence[Build]) -> int:
 
 def _least(order: Order) -> int:
     """How many of each side the past calls for."""
-    if order.passed_controls and untried_machine(order):
+    # Trouble that has struck this tree once may be back, and after the verdict nobody waits for more runs.
+    was_struck = order.follows_verdict and any(each.is_explained for each in order.own)
+    if was_struck or (order.passed_controls and untried_machine(order)):
         return UNSTEADY
     share = share_of_flakes(order)
     return min(math.ceil(math.log(BY_CHANCE, share)), UNSTEADY) if share else 0

@@ -102,10 +102,13 @@ def tally(
     failed = [each for each in failed if not (each.failure and 0 < (each.failure.silence or 0) <= quietest)]
     # A service that comes and goes may also have caused the failures that no red spell covered.
     excuses = sum(each.is_explained and bool(each.failure) and not each.in_outage for each in tries)
+    controls = list(controls)
     failed_controls = _forgiving((each for each in controls if not each.is_explained), failed)
     excuses += len(failed_controls)
     # What has failed a control too is no new failure.
-    weight = 1 if failed_controls else limits.passes_per_failure
+    # A lone failure may have been the first of an outage.
+    is_known = len(failed) == 1 and _forgiving((each for each in controls if each.in_outage), failed)
+    weight = 1 if failed_controls or is_known else limits.passes_per_failure
     weights = sorted(1 if _is_known_flake(each, flaky) else weight for each in failed)
     del weights[: limits.forgiven_failures * excuses]
     has_only_hung = not any(each.failed_index for each in failed)
