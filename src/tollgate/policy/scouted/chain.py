@@ -17,6 +17,8 @@ SPOILT_COPIES = 4
 CONTROL_COPIES, SUSPECT_COPIES = 3, 2
 # While the policy is wary, a less likely suspect's proof waits for its own builds to fail.
 PROVED_FROM = 0.9
+# Each failure calls for two more passes, so without a bound a broken tree's builds would keep doubling.
+MOST_OWED_AT_ONCE = 24
 # Beside reading one build.
 WORK_OF_A_SUSPECT = 150
 CARRIES = "Its pass will also carry the changes just ahead"
@@ -88,7 +90,7 @@ class Chain:
         live, most = sum(each.live for each in self._state.chain_builds(candidate)), self._tuning.most_copies
         if live < most or entry.out:
             return live < most
-        most = max(most, self._state.passes_lacking(candidate))
+        most = max(most, min(self._state.passes_lacking(candidate), MOST_OWED_AT_ONCE))
         return live < SPOILT_COPIES + most and sum(each.live for each in self._hopeful(candidate)) < most
 
     def _copies(self, entry: Entry) -> int:
