@@ -106,8 +106,10 @@ def tally(
     failed_controls = _forgiving((each for each in controls if not each.is_explained), failed)
     excuses += len(failed_controls)
     # What has failed a control too is no new failure.
-    # A lone failure may have been the first of an outage.
-    is_known = len(failed) == 1 and _forgiving((each for each in controls if each.in_outage), failed)
+    # An outage that a control met may have caused a lone failure, or those that began before it was seen.
+    struck = _forgiving((each for each in controls if each.in_outage), failed)
+    seen_at = min((each.ended_index for each in struck), default=0)
+    is_known = struck and (len(failed) == 1 or all(each.started_index < seen_at for each in failed))
     weight = 1 if failed_controls or is_known else limits.passes_per_failure
     weights = sorted(1 if _is_known_flake(each, flaky) else weight for each in failed)
     del weights[: limits.forgiven_failures * excuses]
