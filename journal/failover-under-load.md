@@ -44,3 +44,8 @@ Changes 4 and 5, with ten seconds in place of five for change 3, took the time f
 
 A new policy plans nothing until its first round has read and weighed all that the last one knew, and a backlog of `target` has thousands of failures. The last run was not profiled, so I don't know how much of its 26 s was that work, how much the rests between steps, and how much a lack of anything to plan.
 The next things to try are to let the policy rest only while the loop has other work, and to keep its evidence and hunts on the standbys.
+
+## Later, with 16,000 workers
+
+On a virtual host of eight cores that ran nothing else, `--kills 2 --queued 12000` at commit 820992e6 killed two leaders in turn. The fake workers filled those cores, and 1,741 and 1,353 builds were running.
+The first merge came after 5.5 and 11.7 s, and the first new build after 6.7 and 22.9 s. The second kill was not profiled. So a regression against the first rows, which had twelve cores, is still not ruled out.

@@ -86,7 +86,9 @@ A test then found at least 6 wrong verdicts in the first 3,000 suspects of the s
 | Failed rebuilds confirmed a tree that mostly passed its usual runs. | Only the usual runs count while that is so. | 1 |
 | A control that an outage had struck no longer made the tree's lone failure a known one, so its first pass did not land it. | It does again, though it forgives nothing. | 0 |
 
-Those are the seeds that the remedies were found on. The next 3,000 gave 1. Some suspects that were failed are now only undecided after the model's twelve hours. The other rows, and the waits, were not measured again.
+These remedies broke another test: a small pool failed 1 good change in 3,000 under two outages. Two of its builds had begun before the first outage was seen, so it owed four passes, and the second outage came before it had them. Such failures now cost one pass each.
+
+The table's seeds are those that the remedies were found on. The next 3,000 gave 1. Some suspects that were failed are now only undecided after the model's twelve hours. The other rows, and the waits, were not measured again.
 
 ## What went wrong on the way
 

@@ -97,3 +97,32 @@ A new leader was elected 2.1 s after the last one's last record. It planned its 
 | 162 to 187 | A hang that lost four of its ten builds with their machines, and so needed a second hour | More spares for a hang |
 
 Meanwhile the queue grew to 10,000. I did not trace the longest later stall, from minute 188 to 225, which ended with a landing. **The day has not been played again on machines since those three changes.**
+
+### The ordinary day again
+
+This is the first day again, on the same layout, at commit f5c2278d. The audit found no breach, and all 72 early verdicts were upheld.
+
+**The p99 wait fell from 121 minutes to 86, against the limit of 73, or 1.18 times.** The median fell from 96 to 60, against 50. Both took 2.3 runs a change, where the earlier figure is the simulator's. The simulator gives 74 and 57 for this day, so the real p99 is 1.16 times its own, and misses the aim of 1.1.
+
+| Minutes | Half | 90% | 99% | The last | Mean | Mean of the slowest 1% | The mean before |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Until a build of the deciding tree is planned | 19.2 | 29.2 | 36.9 | 38.5 | 19.7 | 26.8 | 19.1 |
+| Until that starts | 0.2 | 0.4 | 0.5 | 0.7 | 0.2 | 0.2 | 0.2 |
+| Until the deciding build starts | 0.0 | 0.0 | 0.1 | 49.7 | 0.1 | 2.1 | 2.3 |
+| The deciding build | 37.5 | 38.4 | 38.7 | 39.7 | 35.8 | 35.8 | 35.8 |
+| Behind a change that merges | 0.9 | 3.3 | 28.4 | 39.0 | 2.0 | 0.9 | 1.2 |
+| **Behind a change that fails** | **1.2** | **5.5** | **29.4** | **46.2** | **2.8** | **20.3** | **33.3** |
+| First in the queue, until the verdict | 0.0 | 0.0 | 0.9 | 37.9 | 0.1 | 0.8 | 0.0 |
+| The whole wait | 59.7 | 71.5 | 85.7 | 87.9 | 60.7 | 86.9 | 91.9 |
+| The limit | 50.3 | 61.8 | 72.7 | 75.4 | 50.6 | | |
+
+The machinery's delays are as before: 0.9 s for the median acknowledgement and 2.6 s for the slowest 1%, and at most 1.8 s for a merge, a start or a push. The hosts computed for 17 to 33% of the time, and spent 1 to 2% on the network and up to 2% on disk. Other tenants stole 3 to 40%.
+
+**Why the last were last: they waited for others, but now only a few do.** The long tail is 16 minutes. The queue stood still for over half an hour twice: behind the day's fifth change, and behind one suspect that had its full proof first. I did not trace either further.
+
+## What stands in the way
+
+- **On an ordinary day, finding the line.** A change waits 20 minutes on average before its deciding tree is known, where the floor waits about 14. The rest is the run itself.
+- **Any doubt costs a full proof,** which takes three runs. One flaked control is enough if the job [names no tests](nameless-failures.md), and one such suspect can set a day's p99.
+- **On the largest day, lost machines and a full pool.** See [large days](large-days.md#what-stands-in-the-way).
+- **The simulator is kinder than machines are,** by 16% and 32% of the p99 on these two days. Each is one play, and one veto moves a day that much, so I can't say how much of that is chance.
