@@ -116,3 +116,5 @@ An exemption from the short rule's veto for nameless controls was taken back aft
 - Only stories check the short rule's vetoes by other suspects' controls and by nameless failures. The referee, the audit and the independent check do not.
 
 I read new tests only where they replace old ones. I ran the stories that I changed and four mutations, and not the whole suite.
+
+After that reading, the flapping test's expected failure went with its fix. Its 3,000 seeds then took over the suite's limit of five minutes, so they run as twelve tests, with the same seeds and the same check. That edit has had no second reader.

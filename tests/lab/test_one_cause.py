@@ -20,8 +20,9 @@ def test_it_does_though_its_first_failure_straggles(seed):
     assert play(WORLDS["one outage, only controls 10 min later"], DECLARED, seed, "gate")[0] == "cleared"
 
 
-def test_a_small_pool_fails_no_slower_tree_for_a_flapping_service():
-    assert not any(play(SLOWER_AND_FLAPPING, SMALL, seed, "gate")[0] == "failed" for seed in range(3000))
+@pytest.mark.parametrize("first", range(0, 3000, 250))
+def test_a_small_pool_fails_no_slower_tree_for_a_flapping_service(first):
+    assert count(SLOWER_AND_FLAPPING, SMALL, range(first, first + 250), "gate").wrong == 0
 
 
 def test_it_does_so_far_less_often_than_with_three_builds_in_turn():
