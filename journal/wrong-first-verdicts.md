@@ -23,11 +23,12 @@ These are per million changes, with the upper bound in brackets. No suspect was 
 | --- | --- | --- | --- |
 | 300 | The first short rule, with no other suspect's controls | 8,000 | 54 (113) |
 | 300 | With the vetoes mended, and with those controls | 12,000 | 13 (42) |
+| 300 | The same, after the remedies for a flapping service, at 2351f832 | 12,000 | 14 (45) |
 | 300 | `confirm_first` | 1,200 | 0 (214) |
 | 39 | The four steps first | 3,200 | 0 (80) |
 | 4 | The four steps first | 3,200 | 7 (92) |
 
-Only the second row has enough suspects to show the aim. The first two rows differ in the rule and in the model, so neither change's own gain is known.
+Only the second and third rows have enough suspects to show the aim. The first two rows differ in the rule and in the model, so neither change's own gain is known.
 A pool of two, a quiet queue and single kinds of job were not measured at this size.
 
 In the worst case, a flake is followed by an outage of four minutes that is aimed at the next builds. Under the first short rule, 21 of 40 such suspects failed early, and all returned.
