@@ -120,6 +120,10 @@ The machinery's delays are as before: 0.9 s for the median acknowledgement and 2
 
 **Why the last were last: they waited for others, but now only a few do.** The long tail is 16 minutes. The queue stood still for over half an hour twice: behind the day's fifth change, and behind one suspect that had its full proof first. I did not trace either further.
 
+## The largest day again
+
+The third question for separate machines is whether the three changes above end the stalls of `target`, and what then separates the machines' day from the simulator's. It takes the same layout as before, and a new seed.
+
 ## What stands in the way
 
 - **On an ordinary day, finding the line.** A change waits 20 minutes on average before its deciding tree is known, where the floor waits about 14. The rest is the run itself.
