@@ -95,9 +95,14 @@ async def test_a_dead_receiver_shows_holds_nobody_up_and_outlasts_the_record_and
     news = "paused freeze", "withdrawn 5", "resumed freeze", "merged 2", "failed 3", "merged 4"
     await live.hears(*news)
     await picky.hears("resumed freeze", "failed 3")
+    # A verdict that came before its proof is followed by one more event, which nobody here asks for.
+    changes = leader.leader.engine.state.changes
+    await until(lambda: changes[3].confirmation == "confirmed")
+    events = len(news) + bool(changes[3].upheld_by)
+    await until(lambda: leader.leader._webhooks.views()[2].behind >= events)
     assert len(live.taken) == len(news)
     status = await leader.service.status()
-    assert (status.webhooks[2].behind, status.webhooks[0].error) == (len(news), None)
+    assert (status.webhooks[2].behind, status.webhooks[0].error) == (events, None)
     assert "status 302" in str(status.notices) and "secret" not in str(status)
 
     await site.store.trim(
