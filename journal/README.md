@@ -35,6 +35,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [overturned-verdicts](overturned-verdicts.md): Building a failed tree again, and what returns when its verdict was wrong
 - [verdict-first](verdict-first.md): Failing a suspect before its full proof, so that nobody waits for that
 - [wrong-first-verdicts](wrong-first-verdicts.md): How often a good change fails before its proof, per million changes
+- [side-builds](side-builds.md): Tries and jobs that do not vote, kept where no rule can read them
 - [lucky-passes](lucky-passes.md): How many passes make up for a failure, and what a retry inherits
 - [outages](outages.md): How a canary of main tells a short outage from broken changes, and holds new builds
 - [ordinary-days](ordinary-days.md): What held up the slowest changes once verdicts were quick, and where worker time goes

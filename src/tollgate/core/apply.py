@@ -3,7 +3,6 @@
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import filterfalse
-from typing import assert_never
 
 import msgspec
 
@@ -23,6 +22,7 @@ from tollgate.core.model import (
     Seat,
     ShardResult,
 )
+from tollgate.core.sides.apply_sides import apply_side
 from tollgate.core.state import BUILD_ID_GAP, State
 from tollgate.core.verdicts import apply_doubt, ci_losses
 from tollgate.core.verdicts import lost_builds as losses
@@ -227,7 +227,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.Archived():
             _evict(state, record)
         case _:
-            assert_never(record)
+            apply_side(state, record)
 
 
 def _approve(state: State, record: r.Approved) -> None:

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from tollgate.base.config import Job
 from tollgate.core.model import Focus, Landing
 
 
@@ -9,6 +10,14 @@ class Assemble(Struct, frozen=True):
     """Merge this candidate, and any unmerged ones above it. Answer with `assembled` or `conflicted`."""
 
     candidate: int
+
+
+class Aside(Struct, frozen=True):
+    """What is particular to the run of a side build. Its shards are numbered through these jobs."""
+
+    jobs: tuple[Job, ...]
+    # Nobody has reviewed its code.
+    is_try: bool
 
 
 class Dispatch(Struct, frozen=True):
@@ -36,6 +45,7 @@ class Dispatch(Struct, frozen=True):
     may_be_deadly: bool = False
     # As `Build.may_select`.
     may_select: bool = False
+    aside: Aside | None = None
 
 
 class Release(Struct, frozen=True):
@@ -67,4 +77,10 @@ class AskForge(Struct, frozen=True):
     build: int
 
 
-Effect = Assemble | Dispatch | Release | Push | ReadMain | ListLanded | AskForge
+class PrepareSide(Struct, frozen=True):
+    """Merge this side build's commit into main. Answer through `Gate.sides`."""
+
+    side: int
+
+
+Effect = Assemble | Dispatch | Release | Push | ReadMain | ListLanded | AskForge | PrepareSide

@@ -43,6 +43,7 @@ from tollgate.core.planner import Planner
 from tollgate.core.policy import HearsExcuses, Idle, MakePolicy, Policy
 from tollgate.core.refusals import HostTrial
 from tollgate.core.requests import Requests
+from tollgate.core.sides.sides import Sides
 from tollgate.core.state import State
 from tollgate.core.thresholds import THRESHOLDS
 from tollgate.core.verdicts import ci_losses, controls, lost_shards, main_health
@@ -113,6 +114,7 @@ class Gate:
         self._adopt_builds()
         self._partners = PartnerSearch(self._ledger, self.planner)
         self._rebuilds = Rebuilds(config, self._ledger)
+        self.sides = Sides(self._ledger)
         # The real one is made at the first step, where it may raise.
         self.policy: Policy = Idle(config, state, state.memories.get(config.queue.policy, {}))
         self._policy_is_stale, self._is_searching = True, False
@@ -396,6 +398,8 @@ class Gate:
 
     def build_started(self, now: float, build_id: int, seats: Sequence[Seat]) -> bool:
         """Whether these seats are the build's. The first placement that is reported wins."""
+        if build_id in self.sides:
+            return self.sides.started(now, build_id, seats)
         build = self._at(now).build(build_id)
         if build is None or not build.live or not build.attempt:
             return False
@@ -406,6 +410,8 @@ class Gate:
 
     def sent_to_ci(self, now: float, build_id: int, run: CiRun) -> bool:
         """As `build_started`. Push its commit only once this is stored."""
+        if build_id in self.sides:
+            return self.sides.started(now, build_id, (Seat(run.branch, CI_MACHINE),), run)
         build = self._at(now).build(build_id)
         if build is not None and build.state == "waiting" and build.attempt:
             self._at(now).write(r.Started(now, build_id, (Seat(run.branch, CI_MACHINE),), run))
@@ -448,6 +454,8 @@ class Gate:
 
     def check_reported(self, now: float, build_id: int, check: Check) -> None:
         """May be late or repeated."""
+        if build_id in self.sides:
+            self.sides.check_reported(now, build_id, check)
         build = self._at(now).build(build_id)
         if build is not None and build.live and build.ci and build.ci.after(check) != build.ci:
             self._at(now).write(r.CheckReported(now, build_id, check))
@@ -460,6 +468,8 @@ class Gate:
 
     def symptom_seen(self, now: float, build_id: int, symptom: Symptom) -> None:
         """May be late or repeated."""
+        if build_id in self.sides:
+            self.sides.symptom_seen(now, build_id, symptom)
         build = self._at(now).build(build_id)
         if build is None or build.state != "running" or symptom.shard not in build.shard_numbers:
             return
@@ -481,6 +491,8 @@ class Gate:
             self.build_lost(now, build_id, why, None, by_error=outcome.fault != "server")
 
     def shard_ended(self, now: float, build_id: int, result: ShardResult) -> None:
+        if build_id in self.sides:
+            self.sides.shard_ended(now, build_id, result)
         build = self._at(now).build(build_id)
         if build is not None and ci_losses.must_repeat(self.state, build):
             return
@@ -510,6 +522,8 @@ class Gate:
         self, now: float, build_id: int, why: str, machine: str | None, by_error: bool = False
     ) -> None:
         """`machine` is set if it went away under the build. See `Build.by_error`."""
+        if build_id in self.sides:
+            self.sides.lost(now, build_id, why)
         state, build = self.state, self._at(now).build(build_id)
         if build is None or not build.live:
             return
@@ -535,6 +549,8 @@ class Gate:
 
     def build_aborted(self, now: float, build_id: int, why: str, machine: str) -> None:
         """That machine could not check the tree out, or the job destroyed its own run there."""
+        if build_id in self.sides:
+            self.sides.lost(now, build_id, why)
         build = self._at(now).build(build_id)
         if build is None or build.state != "running":
             return
@@ -571,7 +587,7 @@ class Gate:
                 error, self._policy_is_stale = raised.error, True
                 self._fallback.policy_raised()
                 wakes.append(now + 1)
-            wakes.append(self._use_spare_workers())
+            wakes += [self._use_spare_workers(), self.sides.step(now, may_start=pauses.may_build)]
             wakes += [ledger.dispatch_due(), pauses.retry_at if pauses.retry_at > now else None]
         self._policy_error = error
         pauses.end("content_host", "cant_build")
@@ -606,7 +622,7 @@ class Gate:
         if not fresh:
             return
         for record in fresh:
-            if not is_about_a_probe(self.state, record):
+            if not (type(record) in r.OF_SIDES or is_about_a_probe(self.state, record)):
                 self._unobserved.append(record)
             if type(record) is r.Rejected or type(record) is r.Withdrawn:
                 self._dropped.add(record.change)

@@ -33,6 +33,9 @@ Purpose = Literal[
     "canary",
     "proof",
     "proof_control",
+    # Only for the run of a side build, which is never among the state's builds.
+    "try",
+    "advice",
 ]
 BuildState = Literal["waiting", "running", "passed", "failed", "cancelled", "lost"]
 Reason = Literal["tests", "conflict", "parent", "timeout", "unbuildable", "refused"]
@@ -454,6 +457,11 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     def is_spare(self) -> bool:
         """It builds a change that has failed, and gives its workers up to any other build."""
         return self.purpose == "partner" or self.is_of_appeal
+
+    @property
+    def is_aside(self) -> bool:
+        """It is the run of a side build. See `core.sides`."""
+        return self.purpose in ("try", "advice")
 
     @property
     def is_of_appeal(self) -> bool:

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Sequence
-from typing import Any, Literal
+from typing import Any, Literal, get_args
 
 import msgspec
 from msgspec import UNSET, Struct, UnsetType
@@ -24,6 +24,7 @@ from tollgate.core.model import (
     Symptom,
 )
 from tollgate.core.old_ladders import Cited, Setback, Setup, Witness
+from tollgate.core.sides.model import SideEnding, SideReason, SideRequest
 from tollgate.core.thresholds import Thresholds
 
 # Of records, snapshots and archive rows. Raise it, with a migration, when an old one would be misread.
@@ -557,6 +558,73 @@ class Archived(Fact, frozen=True):
     builds: tuple[int, ...]
 
 
+class SideAsked(Fact, frozen=True):
+    """A side build is wanted. It and the records below decide nothing, and no policy hears of them."""
+
+    side: int
+    request: SideRequest
+
+
+class SidePlanned(Fact, frozen=True):
+    side: int
+    run: int
+    base: str
+    tree: str
+    job: str
+    # The job of each shard.
+    shard_jobs: tuple[str, ...]
+    priority: int
+
+
+class SideStarted(Fact, frozen=True, omit_defaults=True):
+    side: int
+    seats: tuple[Seat, ...]
+    ci: CiRun | None = None
+
+
+class SideCheckReported(Fact, frozen=True):
+    side: int
+    check: Check
+
+
+class SideSymptomSeen(Fact, frozen=True):
+    side: int
+    symptom: Symptom
+
+
+class SideShardEnded(Fact, frozen=True):
+    side: int
+    result: ShardResult
+
+
+class SideInterrupted(Fact, frozen=True):
+    """Its run counts for nothing, and it waits for another."""
+
+    side: int
+    note: str
+    was_lost: bool
+
+
+class SideEnded(Fact, frozen=True):
+    side: int
+    state: SideEnding
+    reason: SideReason | None = None
+    note: str = ""
+    conflicts: tuple[str, ...] = ()
+
+
+SideRecord = (
+    SideAsked
+    | SidePlanned
+    | SideStarted
+    | SideCheckReported
+    | SideSymptomSeen
+    | SideShardEnded
+    | SideInterrupted
+    | SideEnded
+)
+OF_SIDES = frozenset(get_args(SideRecord))
+
 Record = (
     Elected
     | Configured
@@ -614,6 +682,7 @@ Record = (
     | MergesBack
     | Learned
     | Archived
+    | SideRecord
 )
 
 encode_record = msgspec.json.Encoder().encode

@@ -22,6 +22,7 @@ from tollgate.core.model import (
     PauseKind,
 )
 from tollgate.core.records import FORMAT
+from tollgate.core.sides.model import SideTable
 from tollgate.core.thresholds import Thresholds
 from tollgate.core.trend import Trend
 from tollgate.core.verdicts.doubt import Doubt, Outage
@@ -105,6 +106,8 @@ class State(Struct, kw_only=True, dict=True):
 
     # By failed change, oldest first. Each keeps its change out of the archive, though not that one's builds.
     appeals: dict[int, Appeal] = field(default_factory=dict)
+
+    sides: SideTable = field(default_factory=SideTable)
 
     # Whether main's tree has passed.
     main_passed: bool = False

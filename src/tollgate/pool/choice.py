@@ -14,7 +14,7 @@ from tollgate.core.effects import Dispatch
 from tollgate.pool.machine_health import doubtful_machines
 from tollgate.pool.placement import Placement, Request
 from tollgate.pool.roster import Roster
-from tollgate.pool.sharing import share_out
+from tollgate.pool.sharing import Labels, share_out
 from tollgate.pool.stock import Stock, Worker
 
 
@@ -36,6 +36,8 @@ class Choice(NamedTuple):
     workers: list[Worker]
     # If it has to: the free workers that later builds must leave to it.
     kept: Iterable[Worker] = ()
+    # And the kind of worker that it has too few of.
+    lacking: Labels = Labels()
 
 
 def choose_workers(request: Request, roster: Roster, stock: Stock, copies: Sequence[Placement]) -> Choice:
@@ -50,7 +52,7 @@ def choose_workers(request: Request, roster: Roster, stock: Stock, copies: Seque
             parts = (pick(stock.only([rack]), shares[needs][rack.labels]) for rack in able.racks)
             workers = list(chain.from_iterable(parts))
         if len(workers) < count:
-            return Choice([], chain(chosen.values(), able.free_in(able.best_fits(1))))
+            return Choice([], chain(chosen.values(), able.free_in(able.best_fits(1))), needs)
         chosen.update(zip(shards, _arrange(request.dispatch, shards, workers, copies), strict=True))
         stock = stock.after(workers) if wanted else stock
     return Choice([chosen[shard] for shard in request.shards])
@@ -104,7 +106,7 @@ def barred_machines(dispatch: Dispatch, roster: Roster, copies: Sequence[Placeme
 
 def _machine_to_try(dispatch: Dispatch, roster: Roster, stock: Stock) -> list[str]:
     """A sick machine is tried again on a hint, which decides nothing if it goes wrong."""
-    sick = roster.sick() if dispatch.is_hint else ()
+    sick = roster.sick() if dispatch.is_hint and not dispatch.aside else ()
     due = (machine.name for machine, sickness in sick if sickness.awaits_trial)
     return [name for name in due if any(stock.free_in(stock.bays_of(name)))][:1]
 

@@ -64,6 +64,10 @@ class Fairness:
         return {gate: claim.reserved for gate, claim in self._others.items() if claim.reserved}
 
     @property
+    def needs_of_others(self) -> dict[str, Need]:
+        return {gate: claim.need for gate, claim in self._others.items() if claim.need}
+
+    @property
     def notices(self) -> Iterator[str]:
         most, live = math.ceil(self._part), self._roster.live
         if 0 < most <= min(self.claim.wanted.get(ANY_WORKER, 0), live - self._shards) and self._has_rivals:

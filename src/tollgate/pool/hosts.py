@@ -55,6 +55,10 @@ class Hosts:
             self._holders.discard(worker)
 
     @property
+    def holders(self) -> Iterable[Worker]:
+        return self._holders
+
+    @property
     def blocked(self) -> Iterator[Worker]:
         """Those on which a job would only wait for one that has their host to itself."""
         for host in {host_of(holder.report) for holder in self._holders}:

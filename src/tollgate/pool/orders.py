@@ -16,7 +16,7 @@ from tollgate.pool.sharing import Labels
 from tollgate.protocol.messages import Greet, Held, Limit, Start
 
 
-def _ticket_for(job: Job, request: Request) -> Ticket:
+def ticket_for(job: Job, request: Request) -> Ticket:
     """Each job of a build gets the diff of its own kind. See `core.diffs`."""
     if job.selects_tests:
         return request.ticket
@@ -51,7 +51,7 @@ class Orders:
             attempt=dispatch.attempt,
             job=job,
             job_shard=job_shard,
-            ticket=replace(_ticket_for(job, request), aliases=self._aliases),
+            ticket=replace(ticket_for(job, request), aliases=self._aliases),
             patience=dispatch.patience,
             focus=dispatch.focus if shard in self._focusing else None,
             prepare_seconds=self._config.cluster.prepare_seconds,

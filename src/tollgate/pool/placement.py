@@ -62,10 +62,12 @@ class Placement:
     symptoms: dict[int, int] = field(default_factory=dict)
     # The machines on which a shard has been silent for unusually long.
     silent_on: set[str] = field(default_factory=set)
+    # It is the run of a side build, so nothing is learnt from it.
+    is_aside: bool = False
 
     @property
     def is_hint(self) -> bool:
-        return self.request is not None and self.request.dispatch.is_hint
+        return self.is_aside or (self.request is not None and self.request.dispatch.is_hint)
 
     def awaits(self, shard: int) -> bool:
         """Whether news of that shard still matters."""
@@ -82,6 +84,9 @@ class Placements:
         # The shard that each worker should hold.
         self.by_worker: dict[str, Assignment] = {}
         self._by_tree: dict[str, list[Placement]] = {}
+        # The part of each that is for side builds, oldest first.
+        self.aside: dict[int, Placement] = {}
+        self.workers_aside: set[str] = set()
 
     def of_tree(self, tree: str) -> Sequence[Placement]:
         return self._by_tree.get(tree, ())
@@ -91,6 +96,9 @@ class Placements:
         placement.unseen = placement.seats.keys() - placement.ended
         for shard in placement.unseen:
             self.by_worker[placement.seats[shard].worker] = (placement, shard)
+        if placement.is_aside:
+            self.aside[placement.build] = placement
+            self.workers_aside.update(placement.seats[shard].worker for shard in placement.unseen)
 
     def move(self, placement: Placement, shard: int, seat: Seat) -> list[str]:
         """Returns the workers that it concerns."""
@@ -109,6 +117,7 @@ class Placements:
     def remove(self, placement: Placement) -> list[str]:
         """Returns the workers that it still had."""
         del self.by_build[placement.build]
+        self.aside.pop(placement.build, None)
         if placement.tree is not None:
             self._by_tree[placement.tree].remove(placement)
             if not self._by_tree[placement.tree]:
@@ -122,5 +131,6 @@ class Placements:
             name = placement.seats[shard].worker
             if self.by_worker.get(name) == (placement, shard):
                 del self.by_worker[name]
+                self.workers_aside.discard(name)
                 vacated.append(name)
         return vacated

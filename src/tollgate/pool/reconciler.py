@@ -6,6 +6,7 @@ compared with what they should hold once that change is complete, so no method i
 
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from itertools import count
 
 from tollgate.base.config import Config
@@ -19,6 +20,7 @@ from tollgate.pool.orders import Orders
 from tollgate.pool.placement import Assignment, Placement, Placements, Request, Stage
 from tollgate.pool.roster import Roster
 from tollgate.pool.sharing import Labels
+from tollgate.pool.side_orders import side_start
 from tollgate.pool.stock import Worker
 from tollgate.protocol.connection import silence_seconds
 from tollgate.protocol.messages import Held, Order, Report, Stop
@@ -38,6 +40,7 @@ class WorkerReconciler:
         self._lease = config.cluster.worker_lease_seconds
         self._listener, self._send = listener, send
         self.orders = Orders(config, epoch, listener.hang_limit)
+        self._side_start = partial(side_start, config, epoch)
         self.roster = Roster(config.shards, config.jobs)
         self.placements = Placements()
         self.handover = Handover(epoch, self._lease)
@@ -63,9 +66,9 @@ class WorkerReconciler:
                 seats = dict(zip(build.shard_numbers, build.seats, strict=True))
                 ended = {result.shard for result in build.results}
                 preparing = {shard for shard, at in build.began.items() if at is None}
-                self._seat(
-                    Placement(build.id, Stage.STARTED, seats, ended=ended, preparing=preparing), self._lease
-                )
+                placement = Placement(build.id, Stage.STARTED, seats, ended=ended, preparing=preparing)
+                placement.is_aside = build.is_aside
+                self._seat(placement, self._lease)
         self._settle()
 
     def offer(self, request: Request, workers: list[Worker]) -> None:
@@ -79,7 +82,9 @@ class WorkerReconciler:
         self.placements.set_tree(placement, dispatch.tree)
         for worker in workers:
             worker.bay.rack.mark_used(worker.bay)
-        self._health.started(dispatch.build, machines, whole=not dispatch.only)
+        placement.is_aside = dispatch.aside is not None
+        if not placement.is_aside:
+            self._health.started(dispatch.build, machines, whole=not dispatch.only)
         self._seat(placement, self._lease * ACCEPT_SHARE)
         self._settle()
 
@@ -87,6 +92,10 @@ class WorkerReconciler:
         if placement := self.placements.by_build.get(build):
             self._unseat(placement)
         self._settle()
+
+    @property
+    def now(self) -> float:
+        return self._now
 
     @property
     def has_results(self) -> bool:
@@ -143,7 +152,7 @@ class WorkerReconciler:
                 self._unseen_until[placement] = now + self._lease
             elif deadline <= now:
                 worker = placement.seats[min(placement.unseen)].worker
-                self._lose(placement, f"worker {worker} was not found holding its shard")
+                self.lose(placement, f"worker {worker} was not found holding its shard")
         self._settle(self.handover.expire(now))
 
     # Comparing a worker with its placement.
@@ -162,7 +171,7 @@ class WorkerReconciler:
             wanted[0].leaving.add(wanted[1])
             wanted[0].may_have_given_notice |= worker.report.may_be_jobs_doing
         if cell and wanted and held and (held.build, held.shard) == (wanted[0].build, wanted[1]):
-            if order := self.orders.new_limit(held):
+            if not wanted[0].is_aside and (order := self.orders.new_limit(held)):
                 self._send(cell, name, order)
             if held.build in self._adopted_controls and (greeting := self.orders.greeting(held)):
                 self._send(cell, name, greeting)
@@ -190,9 +199,12 @@ class WorkerReconciler:
             self._worker_lost(placement, shard, "started anew")
         elif placement.request and worker.report.held is None:
             worker.awaited = True
-            order = self.orders.start(
-                placement.request, shard, placement.offer, is_rerun=shard in placement.moved
-            )
+            if placement.is_aside:
+                order = self._side_start(placement.request, shard, placement.offer)
+            else:
+                order = self.orders.start(
+                    placement.request, shard, placement.offer, is_rerun=shard in placement.moved
+                )
             self._send(cell, worker.name, order)
 
     def _follow(self, placement: Placement, held: Held) -> None:
@@ -239,10 +251,13 @@ class WorkerReconciler:
         else:
             self._note_loss(placement, held, outcome)
         self._listener.shard_reported(placement.build, shard, seat, outcome, held.greeted_by)
-        self._relearn_limits(shard)
+        if not placement.is_aside:
+            self._relearn_limits(shard)
 
     def _note_loss(self, placement: Placement, held: Held, lost: Lost) -> None:
         self._mark_lost(placement)
+        if placement.is_aside:
+            return
         if lost.fault == "nobody":
             self.orders.note_lack(held, lost, self._now)
         else:
@@ -276,7 +291,7 @@ class WorkerReconciler:
         self._absent_until[worker.name] = (self._now + grace, blame)
         placement, shard = self.placements.by_worker.get(worker.name, (None, 0))
         if placement and placement.stage is Stage.OFFERED and shard in placement.unseen:
-            self._lose(placement, f"worker {worker.name} went away")
+            self.lose(placement, f"worker {worker.name} went away")
         self._settle([worker.name])
         if worker.reports_elsewhere and not worker.is_moving:
             self.heard(*worker.reports_elsewhere.popitem())
@@ -311,7 +326,7 @@ class WorkerReconciler:
 
     def _excuse_notice(self, placement: Placement) -> bool:
         """A job that stops its own worker looks like a shutdown, so a tree has only a few such excuses."""
-        if not placement.may_have_given_notice or placement.stage is Stage.OFFERED:
+        if placement.is_aside or not placement.may_have_given_notice or placement.stage is Stage.OFFERED:
             return True
         self._excused.append(placement.tree)
         return self._excused.count(placement.tree) <= EXCUSED_NOTICES
@@ -319,7 +334,7 @@ class WorkerReconciler:
     def _lose_shard(self, placement: Placement, shard: int, why: str, *, died: bool) -> None:
         machine = placement.seats[shard].machine
         if not (self._has_work_to_save(placement, shard) and self._move(placement, shard, why, died)):
-            self._lose(placement, why, machine if died else None)
+            self.lose(placement, why, machine if died else None)
         elif died:
             self._health.failed(placement.build, machine, "machine", why, died=True)
         else:
@@ -334,7 +349,7 @@ class WorkerReconciler:
 
     def _move(self, placement: Placement, shard: int, why: str, died: bool) -> bool:
         worker = choose_stand_in(placement, shard, self.roster, self.placements.of_tree(placement.tree or ""))
-        if worker is None or placement.request is None:
+        if worker is None or placement.request is None or placement.is_aside:
             return False
         seat = self._seat_of(worker, placement.request.needs(shard))
         if not self._listener.move_shard(placement.build, shard, seat, why, died):
@@ -368,7 +383,7 @@ class WorkerReconciler:
         placement.stage = Stage.LOST
         self._unseen_until.pop(placement, None)
 
-    def _lose(self, placement: Placement, why: str, machine: str | None = None) -> None:
+    def lose(self, placement: Placement, why: str, machine: str | None = None) -> None:
         """`machine` is given if its worker died. An offer is never made twice: some shard may have begun."""
         # A worker that failed to accept a build may have died long before.
         machine = machine if placement.stage is Stage.STARTED else None

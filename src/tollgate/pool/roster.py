@@ -4,7 +4,7 @@ The counts are kept as things change, so that placing a build never scans the wo
 """
 
 from collections import Counter, OrderedDict
-from collections.abc import Sequence, Set
+from collections.abc import Iterable, Iterator, Sequence, Set
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -50,6 +50,8 @@ class Roster:
         self.machines: dict[str, Machine] = {}
         # Not those that another gate has taken.
         self.busy: set[str] = set()
+        # Those that can't seal a job.
+        self.without_seal: set[Worker] = set()
         # By name, the machines whose last few builds may all have gone wrong. `machine_health` keeps it.
         self.on_a_streak: set[str] = set()
         # Those in service.
@@ -94,6 +96,16 @@ class Roster:
         return frozenset(each for each in in_service if each.name in each.bay.free)
 
     @property
+    def host_holders(self) -> Iterable[Worker]:
+        """Those whose job has their host to itself, or waits to."""
+        return self._hosts.holders
+
+    @property
+    def free_without_seal(self) -> Iterator[Worker]:
+        in_service = (each for each in self.without_seal if each.bay.counted_free)
+        return (each for each in in_service if each.name in each.bay.free)
+
+    @property
     def quarter(self) -> int:
         """Of the machines that have workers, and at least one."""
         return max(1, (len(self.machines) - len(self._vacant_until)) // 4)
@@ -126,6 +138,7 @@ class Roster:
         self.busy.discard(worker.name)
         self._hosts.remove(worker)
         self._spare.discard(worker)
+        self.without_seal.discard(worker)
         self._recount(machine)
         if not machine.workers:
             self._vacant_until[machine] = self._now + VACANT_MACHINE_KEPT_SECONDS
@@ -264,6 +277,7 @@ class Roster:
         worker = Worker(report.worker, machine, self._bay_for(machine, self._rack_for(report)), report, cell)
         self.workers[worker.name] = machine.workers[worker.name] = worker
         worker.bay.workers += 1
+        self.without_seal.update([worker] if report.why_unsealed else ())
         self._hosts.add(worker)
         self._hosts.note_report(worker)
         self._recount(machine)

@@ -12,6 +12,9 @@ from tollgate.pool.placement import Request
 from tollgate.pool.reconciler import Send, WorkerReconciler
 from tollgate.pool.seclusion import Seclusion
 from tollgate.pool.sharing import Labels
+from tollgate.pool.side_orders import side_request
+from tollgate.pool.spare import SpareWorkers
+from tollgate.pool.stock import Worker
 
 BUILDS_PER_CALL = 200
 
@@ -26,24 +29,30 @@ class Scheduler:
         self.fairness = Fairness(config, epoch, self.roster) if config.tenant else None
         rivals = self.fairness.reserved_by_others if self.fairness else dict
         self.seclusion = Seclusion(config.gate, self.roster, self.reconciler.placements, rivals)
+        self.spare = SpareWorkers(self.reconciler)
         self._queued: dict[int, Request] = {}
         # By what their builds need.
         self._lines: dict[tuple[Labels, ...], Line] = {}
 
     @property
     def held(self) -> int:
-        return len(self.reconciler.placements.by_worker)
+        """The workers of side builds count as free."""
+        placements = self.reconciler.placements
+        return len(placements.by_worker) - len(placements.workers_aside)
 
     @property
     def wanted(self) -> int:
         return self.held + sum(len(request.shards) for request in self._queued.values())
 
     def dispatch(self, dispatch: Dispatch, ticket: Ticket) -> None:
-        if dispatch.build not in self.reconciler.placements.by_build:
+        if dispatch.aside:
+            self.spare.add(side_request(dispatch, ticket))
+        elif dispatch.build not in self.reconciler.placements.by_build:
             self._enqueue(self.reconciler.orders.request(dispatch, ticket))
 
     def release(self, build: int) -> None:
         self._queued.pop(build, None)
+        self.spare.queued.pop(build, None)
         self.seclusion.released(build)
         self.reconciler.release(build)
 
@@ -60,11 +69,12 @@ class Scheduler:
             self.seclusion.end_round()
             if fairness:
                 fairness.ends_wait()
+            self._serve_side_builds(set(), frozenset())
             return False
         reconciler = self.reconciler
         lines, served = dict(self._lines), 0
         passed_over: list[Request] = []
-        withheld = self.roster.blocked
+        withheld, lacking = self.roster.blocked, set[Labels]()
         while served < BUILDS_PER_CALL and (waiting := [needs for needs, line in lines.items() if line]):
             line = lines[needs := min(waiting, key=lambda each: lines[each][0])]
             priority, build = line[0]
@@ -101,6 +111,7 @@ class Scheduler:
                     fairness.ends_wait()
             else:
                 withheld = withheld.union(choice.kept)
+                lacking.add(choice.lacking)
                 del lines[needs]
                 if fairness and not waits:
                     waits = True
@@ -110,7 +121,16 @@ class Scheduler:
         self.seclusion.end_round()
         for request in passed_over:
             self._enqueue(request)
+            lacking.update(request.groups)
+        if served < BUILDS_PER_CALL:
+            self._serve_side_builds(lacking, withheld)
         return served == BUILDS_PER_CALL
+
+    def _serve_side_builds(self, lacking: set[Labels], withheld: frozenset[Worker]) -> None:
+        if not self.spare.is_idle:
+            others = self.fairness.needs_of_others if self.fairness else {}
+            withheld |= self.roster.blocked | self.seclusion.off_limits
+            self.spare.serve(lacking, self._queued.values(), withheld, others)
 
     def _enqueue(self, request: Request) -> None:
         self._queued[request.dispatch.build] = request

@@ -124,7 +124,8 @@ class Stock:
         """Bays with free workers: first those that have just enough, last those that have fewest."""
         for _, group in groupby(self.racks, lambda rack: len(rack.labels)):
             alike = list(group)
-            for free in (*range(needed, len(alike[0].shelves)), *range(needed - 1, 0, -1)):
+            least = min(needed, len(alike[0].shelves))
+            for free in (*range(least, len(alike[0].shelves)), *range(least - 1, 0, -1)):
                 for rack in alike:
                     yield from rack.shelves[free]
 

@@ -32,6 +32,7 @@ from tollgate.coordinator.leadership.shared_drains import SharedDrains
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.merging.dispatcher import Dispatcher
+from tollgate.coordinator.merging.sides import SideMerges
 from tollgate.coordinator.merging.worker_executor import WorkerExecutor
 from tollgate.coordinator.restore.homes import home_of
 from tollgate.coordinator.restore.peer_sightings import sightings_at
@@ -108,12 +109,13 @@ class Leader:
         )
         self._identity, self._restore_notes = identity, mode.notes(context.folder, ask_peers)
         self.pool = self._make_executor(context, term, archive)
-        self.pool.adopt(state.builds[id] for id in state.live_builds)
+        self.pool.adopt([*(state.builds[id] for id in state.live_builds), *state.sides.live_runs])
         self.pool.set_drained(set(state.drained))
         self._mirror = mirror
         self._assembler = Assembler(engine, archive, mirror, context.merger, kept, config.queue.max_carry)
         self._outbox = mode.outbox(engine, archive, mirror, origin, lander_is_due)
         self._dispatcher = Dispatcher(engine, context.merger, self._assembler, self.pool, self.publisher.has)
+        self._sides = SideMerges(config, engine, mirror, context.merger, self.pool, self._require_main)
         self._pins = pins = mode.pins(engine, mirror, origin, self._outbox, kept)
         self._takeover = mode.takeover(
             store,
@@ -268,6 +270,7 @@ class Leader:
             self._returns.run(),
             self._assembler.keep_merging(),
             self._dispatcher.run(),
+            self._sides.run(),
             self._snapshots.run(),
             self.mover.run(lambda: self.origin.takes_pushes and self._holds_branch()),
             self._indexer.run(),
@@ -340,7 +343,9 @@ class Leader:
                 case effects.Assemble():
                     self._assembler.assemble(effect.candidate)
                 case effects.Dispatch():
-                    self._dispatcher.dispatch(effect)
+                    (self._sides.add if effect.aside else self._dispatcher.dispatch)(effect)
+                case effects.PrepareSide():
+                    self._sides.add(effect)
                 case effects.Push():
                     self._lander.push(effect.landing)
                 case effects.ListLanded():

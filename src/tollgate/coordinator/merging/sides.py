@@ -1,0 +1,107 @@
+"""Merges each side build's commit into main, chooses its jobs, and takes it to the executor.
+
+It works apart from the queue's merges, so that no large or missing commit of a try holds those up.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+import structlog
+
+from tollgate.base.config import Config, Job
+from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.coordinator.faults import Fault
+from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.effects import Dispatch, PrepareSide
+from tollgate.core.sides.model import Side
+from tollgate.git.merge.merge_tree import Conflicted
+from tollgate.git.merge.merger import Merged, Merger
+from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.pool.executor import Executor, ReadyBuild
+from tollgate.runtime.tasks import race
+
+log = structlog.get_logger()
+
+LANES = 2
+RETRY_SECONDS = 1.0
+
+
+class SideMerges:
+    def __init__(
+        self,
+        config: Config,
+        engine: Engine,
+        mirror: Mirror,
+        merger: Merger,
+        executor: Executor,
+        main: Callable[[], Main],
+    ) -> None:
+        self._config, self._engine, self._table = config, engine, engine.state.sides
+        self._mirror, self._merger, self._executor, self._main = mirror, merger, executor, main
+        self._to_do = asyncio.Queue[PrepareSide | Dispatch]()
+        # By side build. The mirror keeps a merge for as long as it is held.
+        self._merged: dict[int, Merged] = {}
+
+    def add(self, effect: PrepareSide | Dispatch) -> None:
+        self._to_do.put_nowait(effect)
+
+    async def run(self) -> None:
+        await race(*(self._serve() for _ in range(LANES)))
+
+    async def _serve(self) -> None:
+        while True:
+            effect = await self._to_do.get()
+            id = effect.side if isinstance(effect, PrepareSide) else self._table.of_run.get(effect.build, 0)
+            if not (side := self._table.live.get(id)):
+                continue
+            try:
+                with self._engine.faults.contained(None):
+                    await (self._start(side, effect) if isinstance(effect, Dispatch) else self._merge(side))
+            except Fault:
+                log.exception("an internal error", during=f"side build {id}")
+                self._give_up(side, "an internal error stopped it: see the leader's log")
+            except Unavailable as error:
+                log.warning("can't prepare a side build yet", side=id, error=str(error))
+                asyncio.get_running_loop().call_later(RETRY_SECONDS, self.add, effect)
+            except TollgateError as error:
+                self._give_up(side, str(error))
+
+    def _give_up(self, side: Side, why: str) -> None:
+        if side.live and (run := side.run):
+            self._engine.submit(lambda gate, now: gate.sides.lost(now, run.id, why))
+        else:
+            self._engine.submit(lambda gate, now: gate.sides.not_assembled(now, side.id, why))
+
+    async def _merge(self, side: Side) -> None:
+        """A side build has no pin, so its commit may be gone."""
+        mirror, submit = self._mirror, self._engine.submit
+        for problem in (await mirror.fetch(each for each in [side.commit] if not mirror.has(each))).values():
+            raise problem
+        main = self._main()
+        base = side.onto or main.commit
+        if base != main.commit and not (mirror.has(base) and await mirror.ancestry.holds(main.commit, base)):
+            # What was forced off main may be a secret, which must reach no worker again.
+            raise TollgateError(f"main no longer has commit {base}")
+        history = (
+            main.history if base == main.commit else await mirror.squashes.history_of(base, main.history)
+        )
+        merged = await self._merger.merge(self._merger.start_from(history), side.commit)
+        if isinstance(merged, Conflicted):
+            paths = merged.paths
+            submit(lambda gate, now: gate.sides.conflicted(now, side.id, paths))
+            return
+        self._merged = {id: each for id, each in self._merged.items() if id in self._table.live}
+        self._merged[side.id], tree = merged, merged.tree
+        jobs = None if self._config.ci else await self.jobs_for(side, base, tree)
+        submit(lambda gate, now: gate.sides.assembled(now, side.id, base, tree, jobs))
+
+    async def jobs_for(self, side: Side, base: str, tree: str) -> Sequence[Job]:
+        """`tree` is its commit merged into `base`, which is a commit of main."""
+        return [job for job in self._config.jobs if not side.jobs or job.name in side.jobs]
+
+    async def _start(self, side: Side, dispatch: Dispatch) -> None:
+        merged, run = self._merged.get(side.id), side.run
+        if not (merged and merged.generation == self._mirror.generation):
+            raise TollgateError("the leader's mirror was rebuilt")
+        if run:
+            await self._executor.start([ReadyBuild(dispatch, run, (run.base,))], [])

@@ -1,0 +1,1 @@
+"""Side builds: tries, and jobs that do not vote. They decide nothing. Start with `sides.py`."""

@@ -1,0 +1,129 @@
+"""Runs side builds on the workers that no other build can use, and stops them as soon as one could.
+
+It does no I/O. The scheduler calls it after it has served every other build. See journal/side-builds.md.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Set
+
+from tollgate.core.sides.model import GAVE_WAY
+from tollgate.pool.choice import choose_workers
+from tollgate.pool.hosts import host_of
+from tollgate.pool.placement import Placement, Request, Stage
+from tollgate.pool.reconciler import WorkerReconciler
+from tollgate.pool.sharing import Labels
+from tollgate.pool.stock import Worker
+from tollgate.protocol.messages import Need
+
+# Another gate's need is still heard for a moment after it has been met.
+ECHO_SECONDS = 1.0
+
+
+class SpareWorkers:
+    def __init__(self, reconciler: WorkerReconciler) -> None:
+        self._reconciler, self._roster, self._placements = (
+            reconciler,
+            reconciler.roster,
+            reconciler.placements,
+        )
+        self.queued: dict[int, Request] = {}
+        # By worker: the side build that it has been told to stop.
+        self._stopping: dict[str, int] = {}
+        self._yielded_at: dict[tuple[str, float], float] = {}
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self.queued or self._placements.aside)
+
+    def add(self, request: Request) -> None:
+        if request.dispatch.build not in self._placements.by_build:
+            self._roster.learn_labels(Labels().union(*request.groups))
+            self.queued[request.dispatch.build] = request
+
+    def serve(
+        self,
+        lacking: Set[Labels],
+        waiting: Iterable[Request],
+        withheld: frozenset[Worker],
+        others: Mapping[str, Need],
+    ) -> None:
+        """`lacking` are the kinds of worker for which builds wait, and `others` what other gates wait for."""
+        self._stopping = {name: id for name, id in self._stopping.items() if self._still_has(name, id)}
+        if self._placements.aside:
+            self._make_way(lacking, waiting, others)
+        # These would take the workers only to give them up.
+        needed = {*lacking, *(Labels(labels) for need in others.values() for labels, _ in need.groups)}
+        if self.queued and self._roster.free and Labels() not in needed:
+            stock = self._roster.stock()
+            for needs in needed:
+                withheld = withheld.union((able := stock.able_to(needs)).free_in(able.best_fits(1)))
+            self._place(withheld)
+
+    def _still_has(self, name: str, build: int) -> bool:
+        worker = self._roster.workers.get(name)
+        held = worker.report.held if worker and worker.cell else None
+        return build in self._placements.aside or (held is not None and held.build == build)
+
+    def _place(self, withheld: frozenset[Worker]) -> None:
+        roster, in_vain = self._roster, set[tuple[int, ...]]()
+        for request in sorted(self.queued.values(), key=lambda each: each.dispatch.priority):
+            dispatch = request.dispatch
+            shape = (dispatch.priority, *(hash((needs, len(each))) for needs, each in request.groups.items()))
+            if shape in in_vain:
+                continue
+            is_try = dispatch.aside is not None and dispatch.aside.is_try
+            stock = roster.stock(withheld.union(roster.free_without_seal if is_try else ()))
+            if workers := choose_workers(request, roster, stock, ()).workers:
+                self._reconciler.offer(self.queued.pop(dispatch.build), workers)
+            else:
+                in_vain.add(shape)
+
+    def _make_way(self, lacking: Set[Labels], waiting: Iterable[Request], others: Mapping[str, Need]) -> None:
+        wanted, stock, now = Counter[Labels](), self._roster.stock(), self._reconciler.now
+        for request in waiting if lacking else ():
+            wanted.update({needs: len(shards) for needs, shards in request.groups.items()})
+        for needs in lacking:
+            # Free workers may be of no use to it, as on a machine that it must avoid.
+            self._free(needs, max(1, wanted[needs] - stock.able_to(needs).free))
+        self._yielded_at = {key: at for key, at in self._yielded_at.items() if now - at < ECHO_SECONDS}
+        for gate, need in others.items():
+            for labels, count in () if (gate, need.since) in self._yielded_at else need.groups:
+                free = stock.able_to(Labels(labels)).outside(need.avoid)[1]
+                if self._free(Labels(labels), count - free, need.avoid):
+                    self._yielded_at[gate, need.since] = now
+        # A job that has to run alone waits for every other on its host.
+        holders = (each for each in self._roster.host_holders if not self._is_aside(each))
+        if hosts := {host_of(each.report) for each in holders}:
+            for placement in self._newest_first():
+                if any(host_of(each.report) in hosts for each in self._workers_of(placement)):
+                    self._stop(placement)
+
+    def _free(self, needs: Labels, count: int, avoid: Set[str] = frozenset()) -> bool:
+        """Returns whether it has stopped any."""
+
+        def of_use(workers: Iterable[Worker]) -> int:
+            able = (each for each in workers if each.bay.counted_live and needs <= {*each.report.labels})
+            return sum(each.machine.name not in avoid for each in able)
+
+        count -= of_use(filter(None, map(self._roster.workers.get, self._stopping)))
+        has_stopped = False
+        for placement in self._newest_first() if count > 0 else ():
+            if count > 0 and (gain := of_use(self._workers_of(placement))):
+                self._stop(placement)
+                count, has_stopped = count - gain, True
+        return has_stopped
+
+    def _is_aside(self, worker: Worker) -> bool:
+        return worker.name in self._placements.workers_aside or worker.name in self._stopping
+
+    def _newest_first(self) -> list[Placement]:
+        """They have the least work to lose."""
+        return [each for each in reversed(self._placements.aside.values()) if each.stage is not Stage.LOST]
+
+    def _workers_of(self, placement: Placement) -> Iterator[Worker]:
+        names = (seat.worker for shard, seat in placement.seats.items() if shard not in placement.ended)
+        return filter(None, map(self._roster.workers.get, names))
+
+    def _stop(self, placement: Placement) -> None:
+        self._stopping |= {each.name: placement.build for each in self._workers_of(placement)}
+        self._reconciler.lose(placement, GAVE_WAY)

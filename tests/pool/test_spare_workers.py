@@ -1,0 +1,94 @@
+"""Side builds get only the workers that no other build can use."""
+
+from tests.pool.world import PLAIN, TREE, World
+from tollgate.base.config import Job
+from tollgate.core.effects import Aside, Dispatch
+from tollgate.core.sides.model import GAVE_WAY
+from tollgate.core.sides.sides import PRIORITIES
+
+
+def set_aside(world, *builds, jobs=None, is_try=True):
+    jobs = jobs or world.config.jobs
+    for build in builds:
+        shards, priority = sum(job.shards for job in jobs), PRIORITIES["try" if is_try else "advice"]
+        aside = Aside(jobs, is_try)
+        world.scheduler.dispatch(Dispatch(build, TREE, shards, 1, priority, is_hint=True, aside=aside), PLAIN)
+    world.settle()
+
+
+def gave_way(world):
+    return [build for build, (why, _) in world.heard.lost.items() if why == GAVE_WAY]
+
+
+def test_a_side_build_waits_behind_every_other():
+    world = World(machines=1, each=2)
+    world.dispatch(1, 2)
+    set_aside(world, 10)
+    world.release(1)
+    assert world.held_builds() == {2: 2}
+    world.release(2)
+    assert world.held_builds() == {10: 2}
+
+
+def test_only_as_many_give_way_as_the_queue_needs_and_the_newest_go_first():
+    world = World(machines=2, each=4)
+    set_aside(world, 10, 11, 12, 13)
+    world.dispatch(1, 2)
+    for _ in range(3):
+        world.wait(0.1)
+    assert gave_way(world) == [13, 12]
+    world.release(13, 12)
+    assert world.held_builds() == {1: 2, 2: 2, 10: 2, 11: 2}
+    assert gave_way(world) == [13, 12]
+
+
+def test_none_gives_way_while_workers_are_free():
+    world = World(machines=2, each=2)
+    set_aside(world, 10)
+    world.dispatch(1)
+    assert (world.held_builds(), gave_way(world)) == ({1: 2, 10: 2}, [])
+
+
+def test_a_build_that_waits_for_a_label_stops_only_side_builds_that_hold_it():
+    plain, rare = Job(name="plain", command="x"), Job(name="rare", command="x", labels=("gpu",))
+    world = World(machines=1, each=5, jobs=(plain, rare))
+    world.report("m0-0", labels=("gpu",))
+    set_aside(world, 10, jobs=(rare,))
+    set_aside(world, 11, jobs=(plain,))
+    world.dispatch(1, 2)
+    assert gave_way(world) == [10]
+    world.release(10)
+    set_aside(world, 12, jobs=(plain,))
+    assert (world.held_builds(), gave_way(world)) == ({1: 2, 11: 1, 12: 1}, [10])
+
+
+def test_a_try_goes_only_to_workers_that_can_seal_it():
+    world = World(machines=2, each=1, shards=1, why_unsealed="isolation is off")
+    set_aside(world, 10)
+    set_aside(world, 11, is_try=False)
+    assert world.held_builds() == {11: 1}
+    free = next(name for name, report in world.reports.items() if not report.held)
+    world.report(free, why_unsealed="")
+    world.settle()
+    assert world.held_builds() == {10: 1, 11: 1}
+
+
+def test_a_side_build_may_have_more_shards_than_the_gates_builds():
+    world = World(machines=2, each=4, shards=1)
+    set_aside(world, 10, jobs=(Job(name="wide", command="x", shards=6),))
+    for shard in range(6):
+        world.end(10, shard)
+    assert sorted(start.job_shard for start in world.starts) == [*range(6)]
+
+
+def test_failures_of_side_builds_count_against_no_machine():
+    world = World(machines=2, each=2)
+    for build in range(10, 60):
+        set_aside(world, build)
+        world.finish(build, "failed")
+    assert [
+        (each.status.failures_in_a_row, [*each.status.runs]) for each in world.roster.machines.values()
+    ] == [
+        (0, []),
+        (0, []),
+    ]
