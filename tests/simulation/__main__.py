@@ -8,6 +8,7 @@ from concurrent.futures import ProcessPoolExecutor
 import click
 
 from tests.simulation.appeals import Appeals
+from tests.simulation.by_paths import ByPaths
 from tests.simulation.early_verdicts import EarlyVerdicts
 from tests.simulation.large_pool import LargePool
 from tests.simulation.moved_shards import MovedShards
@@ -36,6 +37,7 @@ def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
 @click.option("--refusals", is_flag=True, help="Instead: on a host that refuses some changes for good.")
 @click.option("--appeals", is_flag=True, help="Instead: with verdicts that are overturned.")
 @click.option("--early", is_flag=True, help="Instead: with verdicts that come before their proofs.")
+@click.option("--paths", is_flag=True, help="Instead: with jobs that have `paths`.")
 def main(
     seeds: int,
     first: int,
@@ -47,12 +49,13 @@ def main(
     refusals: bool,
     appeals: bool,
     early: bool,
+    paths: bool,
 ) -> None:
     """Prints each seed that fails, then counts of what happened. A single run shows its traceback."""
     kind = LargePool if large else Simulation
     kind = SlowOrigin if slow_origin else MovedShards if moves else kind
     kind = RefusingHost if refusals else Appeals if appeals else kind
-    kind = EarlyVerdicts if early else kind
+    kind = EarlyVerdicts if early else ByPaths if paths else kind
     runs = [(seed, policy, kind) for seed in range(first, first + seeds) for policy in policies]
     if len(runs) == 1:
         seen = simulate(*runs[0])

@@ -3,6 +3,7 @@ from collections import Counter
 import pytest
 
 from tests.simulation.appeals import Appeals
+from tests.simulation.by_paths import ByPaths
 from tests.simulation.early_verdicts import EarlyVerdicts
 from tests.simulation.large_pool import LargePool, SmallestLargePool
 from tests.simulation.moved_shards import MovedShards
@@ -68,6 +69,11 @@ def test_they_hold_in_the_smallest_large_pool(policy, seed):
 @pytest.mark.parametrize("policy", ["scouted", "hostile"])
 def test_they_hold_when_lost_shards_run_again_alone(policy):
     assert play(policy, 0, MovedShards, "--moves")["shard_moved"] > SEEDS_PER_TEST / 5
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+def test_they_hold_when_jobs_have_paths(policy):
+    assert play(policy, 0, ByPaths, "--paths")["skipped some jobs"] > SEEDS_PER_TEST
 
 
 @pytest.mark.parametrize("policy", POLICY_NAMES)

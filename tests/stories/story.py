@@ -40,11 +40,13 @@ class Story:
         runs_named_tests: bool | None = None,
         rerun_lost_shards: bool = False,
         forks_early: bool = False,
+        jobs: tuple[Job, ...] = (),
         **queue: Any,
     ) -> None:
         config = Config(
             repo=Repo(url="origin", **repo or {}),
-            jobs=(
+            jobs=jobs
+            or (
                 Job(
                     command="test",
                     shards=shards,

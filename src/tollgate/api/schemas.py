@@ -287,6 +287,8 @@ class BuildView(Struct, kw_only=True):
     started_at: float | None
     ended_at: float | None
     shards: list[ShardView]
+    # Those that it left out, since nothing that it tests touches their `paths`.
+    skipped_jobs: list[str] = []
     # Its commit, branch and checks, if it ran on a team's own CI.
     ci: CiRun | None = None
 

@@ -151,6 +151,7 @@ def _seconds(build: Build) -> float:
 def _repeats(rebuild: Build, verdict: Build) -> bool:
     names = ("job", "shards") if rebuild.candidate is verdict.candidate else ("job", "base", "shards")
     is_alike = all(rebuild.planned[name] == verdict.planned[name] for name in names)
+    is_alike &= rebuild.skipped <= verdict.skipped
     return is_alike and rebuild.tree == verdict.tree and not rebuild.planned.get("only")
 
 

@@ -17,6 +17,7 @@ CHECKS = {
     "passed": 1,
     "same-base": 1,
     "tree": 1,
+    "jobs": 1,
     "commit": 1,
     "content": 1,
     "unexplained": 1,

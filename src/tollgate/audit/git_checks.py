@@ -7,6 +7,7 @@ from functools import cached_property
 from tollgate.audit.evidence import Event, Evidence
 from tollgate.audit.findings import Findings
 from tollgate.audit.history import History, Merge, later_parts
+from tollgate.audit.job_paths import check_landed_jobs
 from tollgate.audit.merge_checks import GONE, MergeChecks
 from tollgate.audit.origin import Commit, Origin
 
@@ -47,6 +48,7 @@ class GitChecks:
             if commit := commits.get(merge.commit):
                 self._shape(merge, commit)
                 merges.append((merge, commit))
+        check_landed_jobs(self._evidence.git, (each for each, _ in merges), self._history, self._findings)
         with self._origin.with_second_parents(list(self._squashes())) as grafted:
             MergeChecks(self._origin, grafted, self._history, self._findings).run(merges)
             self._arrivals(grafted)

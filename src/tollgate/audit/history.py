@@ -71,6 +71,8 @@ class Build:
     root: int | None
     era: Era
     landed_before: int
+    # The shards that it left out for their jobs' `paths`.
+    skipped: frozenset[int] = frozenset()
     started: Event | None = None
     # Its `shard_moved` records.
     moves: list[Event] = field(default_factory=list)
@@ -94,6 +96,9 @@ class Build:
         if self.era.runs_all_tests or self.era.ignores_bases:
             return 0
         return int(self.landed_before - self.planned.get("landed_since", 0))
+
+    def runs_all_of(self, other: "Build") -> bool:
+        return self.landed_by_base <= other.landed_by_base and self.skipped <= other.skipped
 
     @property
     def tree(self) -> str | None:
@@ -170,6 +175,8 @@ class History:
         # Whether the present leader is known to judge by whole results alone, as all have since 0.6.0.
         self.whole_results = False
         self.configured: Event | None = None
+        # By the digest of the job definitions.
+        self.declared_paths: dict[str, Event] = {}
         # The ids of admins' pauses. None stands for the single one that formats before 5 held.
         self.paused: set[int | None] = set()
         # The change whose builds take machines down. Bare main is change 0.
@@ -347,6 +354,13 @@ class History:
     def _on_ladder_closed(self, event: Event) -> None:
         if suspect := self.candidates.get(event["candidate"]):
             suspect.ladder = None
+
+    def _on_paths_declared(self, event: Event) -> None:
+        self.declared_paths[event["job"]] = event
+
+    def _on_scoped(self, event: Event) -> None:
+        if (build := self.builds.get(event["build"])) and build.state == "waiting":
+            build.skipped = frozenset(event["skipped"])
 
     def _on_started(self, event: Event) -> None:
         if (build := self.builds.get(event["build"])) and not build.endings:

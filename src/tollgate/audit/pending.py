@@ -36,7 +36,7 @@ def check_short_rule(history: History, findings: Findings, verdict: Event, decid
     builds = [history.builds[id] for id in cited if id in history.builds]
     failures = [each for each in builds if each in suspect.failures and has_failed(each)]
     controls = [each for each in builds if is_passed_control(each, suspect)]
-    controls = [c for c in controls if all(c.landed_by_base <= each.landed_by_base for each in failures)]
+    controls = [c for c in controls if all(c.runs_all_of(each) for each in failures)]
     require(len(failures) >= FAILURES and deciding in failures, f"its tree had not failed {FAILURES} times")
     require(len(set().union(*map(_machines, failures))) >= MACHINES, "only on one machine")
     require(len(controls) >= CONTROLS, f"{CONTROLS} whole controls had not passed on its exact prefix")
@@ -164,7 +164,7 @@ class PendingChecks:
         if deciding and (suspect := deciding.candidate):
             earlier = history.controls.get((suspect.parent, suspect.change), ())
             failures.update(filter(has_failed, suspect.failures))
-            alike = (each for each in earlier if each.landed_by_base <= deciding.landed_by_base)
+            alike = (each for each in earlier if each.runs_all_of(deciding))
             controls.update(each for each in alike if is_passed_control(each, suspect))
         return failures, controls
 

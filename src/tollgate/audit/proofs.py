@@ -34,7 +34,7 @@ def check_proof(history: History, findings: Findings, verdict: Event, deciding: 
 
     require(first in suspect.failures and has_failed(first), "no whole build of that tree had failed before")
     for passed, failed in (control, first), (last, deciding):
-        same_tests = is_passed_control(passed, suspect) and passed.landed_by_base <= failed.landed_by_base
+        same_tests = is_passed_control(passed, suspect) and passed.runs_all_of(failed)
         require(
             same_tests, f"build {passed.planned['build']} is no whole control that passed on its exact prefix"
         )

@@ -45,10 +45,10 @@ def replay(
 
 
 def _shards(build: Build) -> Sequence[int]:
-    """Only a scout or a sentry may leave some out."""
+    """Only a scout or a sentry may leave some out, but for those that `job_paths` checks."""
     may = build.planned["kind"] == "scout" or (build.planned["kind"], build.planned.get("purpose")) == SENTRY
     only: list[int] = build.planned.get("only", []) if may else []
-    return only or range(build.planned["shards"])
+    return [shard for shard in only or range(build.planned["shards"]) if shard not in build.skipped]
 
 
 class _Checker:
@@ -97,6 +97,8 @@ class _Checker:
             # These are on an earlier main. They are scouts, so they can land or fail nothing.
             case "planned" if self._history.main and (event["kind"], event.get("purpose")) not in PROBES:
                 self._base(event)
+            case "scoped" if event["skipped"]:
+                self._scope(event)
             case "shard_moved":
                 self._move(event)
             case "build_ended" if event["state"] == "passed":
@@ -150,6 +152,14 @@ class _Checker:
         was_main = history.era.landed_by.get(planned["base"]) == len(history.era.landed) - since
         on_main = was_main if since else planned["base"] == history.main
         self._require("same-base", on_main, f"build {planned['build']} names a base that was not main")
+
+    def _scope(self, event: Event) -> None:
+        if build := self._build(id := event["build"]):
+            planned = build.planned
+            runs_some = not {*event["skipped"]} >= {*(planned.get("only") or range(planned["shards"]))}
+            self._require("shards", runs_some and build.state == "waiting", f"build {id} lost jobs it needs")
+            is_of_main = planned["kind"] == "main" and not planned.get("subject")
+            self._require("shards", not is_of_main, f"build {id} tests main, and leaves jobs out")
 
     def _recovered_build(self, ending: Event) -> None:
         if (told := ending.get("build")) and (own := self._history.builds.get(told["id"])):
@@ -281,7 +291,7 @@ class _Checker:
                 skips = (
                     f"build {step['build']} may have skipped what failed in build {failed.planned['build']}"
                 )
-                self._require("selection", build.landed_by_base <= failed.landed_by_base, skips)
+                self._require("selection", build.runs_all_of(failed), skips)
 
     def _landing(self, event: Event) -> None:
         history, name = self._history, f"landing {event['landing']}"

@@ -17,6 +17,7 @@ from msgspec.structs import asdict, replace
 
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE, Tenant, gate_path, repository_of
+from tollgate.base.globs import mistake_in
 from tollgate.base.plain_commands import only_runs_its_tool
 from tollgate.base.validation import explain, form
 
@@ -149,6 +150,18 @@ class Job(Section, frozen=True, kw_only=True):
     # are then found sooner. Unless `can_focus` sees that it is so, it is off, since a cache could replay such
     # a pass and land a broken change. Turn it on wherever it is true. See journal/short-runs-as-hints.md.
     runs_named_tests: bool | None = None
+    # It runs only if the build's diff touches one of these patterns, so docs need not wait for a suite. It is
+    # off since a missing pattern can land a broken change. Set it if the job reads no other files. See
+    # journal/jobs-by-paths.md.
+    paths: (
+        Annotated[
+            tuple[Annotated[str, Meta(min_length=1, max_length=1000)], ...],
+            Meta(min_length=1, max_length=1000),
+        ]
+        | None
+    ) = None
+    # Without a vote it runs on spare workers, apart from the builds, and only reports on the change.
+    voting: bool = True
 
     @property
     def asks_for_seal(self) -> bool:
@@ -174,6 +187,9 @@ class Job(Section, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         _check_kind(self)
+        for pattern in self.paths or ():
+            if mistake := mistake_in(pattern):
+                raise ValueError(f"the pattern {pattern!r} in paths {mistake}")
         for key in ("failure_pattern", "test_pattern"):
             try:
                 re.compile(getattr(self, key) or "")
@@ -453,6 +469,8 @@ class Config(Section, frozen=True, kw_only=True):
             raise ValueError("nothing tests a change: add [[jobs]] with a command, or [ci]")
         if self.ci:
             self._check_ci(self.ci)
+        if self.jobs and not self.voting_jobs:
+            raise ValueError("every job has `voting = false`, so nothing tests a change: give one a vote")
         if len({job.name for job in self.jobs}) < len(self.jobs):
             raise ValueError("two jobs have the same name")
         for job in self.jobs:
@@ -612,23 +630,37 @@ class Config(Section, frozen=True, kw_only=True):
         return self.gitea or self.github
 
     @property
+    def voting_jobs(self) -> tuple[Job, ...]:
+        """Those of a build. Its shards are numbered through them, in this order."""
+        return tuple(job for job in self.jobs if job.voting)
+
+    @property
+    def has_paths(self) -> bool:
+        """Whether a build may leave some jobs out."""
+        return any(job.paths and job.voting for job in self.jobs)
+
+    @property
+    def jobs_file(self) -> str | None:
+        return None
+
+    @property
     def shards(self) -> int:
         """Workers that one build holds. On a CI it holds one of `max_builds`, whatever its checks."""
-        return 1 if self.ci else sum(job.shards for job in self.jobs)
+        return 1 if self.ci else sum(job.shards for job in self.voting_jobs)
 
     def job_shards(self, shard: int) -> range:
         """All shards of the job that has this one."""
-        ends = itertools.accumulate((job.shards for job in self.jobs), initial=0)
+        ends = itertools.accumulate((job.shards for job in self.voting_jobs), initial=0)
         jobs = itertools.starmap(range, itertools.pairwise(ends))
         return next((each for each in jobs if shard in each), range(shard, shard + 1))
 
     @property
     def runs_all_tests(self) -> bool:
-        return all(each.runs_all_tests for each in self._testers)
+        return not self.has_paths and all(each.runs_all_tests for each in self._testers)
 
     @property
     def selects_tests(self) -> bool:
-        return any(each.selects_tests for each in self._testers)
+        return self.has_paths or any(each.selects_tests for each in self._testers)
 
     @property
     def shows_every_file(self) -> bool:
@@ -642,16 +674,16 @@ class Config(Section, frozen=True, kw_only=True):
 
     @property
     def _testers(self) -> tuple[Job | Ci, ...]:
-        return (self.ci,) if self.ci else self.jobs
+        return (self.ci,) if self.ci else self.voting_jobs
 
     @property
     def focusing_shards(self) -> frozenset[int]:
-        jobs = (job for job in self.jobs for _ in range(job.shards))
+        jobs = (job for job in self.voting_jobs for _ in range(job.shards))
         return frozenset(shard for shard, job in enumerate(jobs) if job.can_focus)
 
     @property
     def movable_shards(self) -> tuple[int, ...]:
-        jobs = (job for job in self.jobs for _ in range(job.shards))
+        jobs = (job for job in self.voting_jobs for _ in range(job.shards))
         return tuple(shard for shard, job in enumerate(jobs) if job.rerun_lost_shards)
 
     @property

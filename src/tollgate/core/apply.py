@@ -60,6 +60,9 @@ def apply(state: State, record: r.Record) -> None:
             state.builds[record.build].symptoms.append(record.symptom)
             _note_sign(state, state.builds[record.build], record.symptom.test or HUNG)
             _note_named(state, state.builds[record.build], record.symptom.test)
+        case r.Scoped():
+            build = state.builds[record.build]
+            build.skipped, build.is_scoped = record.skipped, True
         case r.Prioritized():
             state.builds[record.build].priority = record.priority
         case r.Started():
@@ -136,7 +139,7 @@ def apply(state: State, record: r.Record) -> None:
             apply_appeals.called_off(state, record)
         case r.AppealDropped():
             apply_appeals.dropped(state, record)
-        case r.LadderOpened() | r.Witnessed() | r.Proved() | r.LadderClosed():
+        case r.LadderOpened() | r.Witnessed() | r.Proved() | r.LadderClosed() | r.PathsDeclared():
             pass
         case r.Arrived():
             # The move of main that would void them may be lost in a crash, and then be undone.
@@ -450,7 +453,7 @@ def _recover_build(state: State, build: Build, record: r.Recovered) -> None:
     state.live_builds.discard(build.id)
     if told := record.ending.build:
         if not build.ended_index or (build.state, build.ended_at) != (told.state, told.ended_at):
-            for name in ("state", "reason", "note", "attempt", "seats", "started_at", "ended_at"):
+            for name in ("state", "reason", "note", "attempt", "skipped", "seats", "started_at", "ended_at"):
                 setattr(build, name, getattr(told, name))
             build.results, build.ci = list(told.results), told.ci or build.ci
         candidate = state.candidates[build.candidate]

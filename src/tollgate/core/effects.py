@@ -20,6 +20,18 @@ class Aside(Struct, frozen=True):
     is_try: bool
 
 
+class Scope(Struct, frozen=True):
+    """Find the jobs that the diff from its base to that candidate calls for. Answer with `scoped`."""
+
+    build: int
+    candidate: int
+    # So many of the candidate's last changes count by themselves too, since one may undo another.
+    steps: int
+    priority: int
+    jobs: tuple[Job, ...]
+    jobs_file: str | None
+
+
 class Dispatch(Struct, frozen=True):
     """Run this build on `shards` workers. A lower `priority` is served first."""
 
@@ -83,4 +95,4 @@ class PrepareSide(Struct, frozen=True):
     side: int
 
 
-Effect = Assemble | Dispatch | Release | Push | ReadMain | ListLanded | AskForge | PrepareSide
+Effect = Assemble | Scope | Dispatch | Release | Push | ReadMain | ListLanded | AskForge | PrepareSide

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from tollgate.base.config import Config
 from tollgate.base.wording import FORCED_OFF
-from tollgate.core import diffs, giving_way, rules, stalls, timed_pauses, urgency
+from tollgate.core import diffs, giving_way, rules, scopes, stalls, timed_pauses, urgency
 from tollgate.core import records as r
 from tollgate.core.appeals.rebuilds import Rebuilds
 from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
@@ -43,6 +43,7 @@ from tollgate.core.planner import Planner
 from tollgate.core.policy import HearsExcuses, Idle, MakePolicy, Policy
 from tollgate.core.refusals import HostTrial
 from tollgate.core.requests import Requests
+from tollgate.core.scarce_labels import ScarceLabels
 from tollgate.core.sides.sides import Sides
 from tollgate.core.state import State
 from tollgate.core.thresholds import THRESHOLDS
@@ -103,11 +104,13 @@ class Gate:
         self._job_digest = config.job_digest
         self._kinds_of_job = config.selects_tests, config.shows_every_file
         self._ledger = Ledger(state)
+        self._ledger.config = config
         self.requests = Requests(self._ledger)
         self.planner = Planner(config, self._ledger, self.pauses)
         self._outside_losses = OutsideLosses(self._ledger, self.planner.controls, self.pauses)
         self._outage_watch = OutageWatch(self._ledger, self.planner)
         self._right_of_way = giving_way.RightOfWay(state, self.planner)
+        self._scarce = ScarceLabels(state, self.planner, self.pauses)
         say_sealed = not config.silent_on_sealing
         self._at(now).write(r.Elected(now, epoch, leader, thresholds=THRESHOLDS, jobs_say_sealed=say_sealed))
         finish_records(self._ledger)
@@ -333,6 +336,15 @@ class Gate:
         # Scouts on top of a void candidate were upset before, and are only now stranded.
         ledger.cancel_void(look_at_all=candidate.branches > 0)
 
+    def scoped(self, now: float, build_id: int, called: scopes.Called | None) -> None:
+        """With None, the build runs every job. May be late or repeated."""
+        ledger, config = self._at(now), self._config
+        if (build := ledger.build(build_id)) and build.state == "waiting" and not build.is_scoped:
+            ledger.scope(build, scopes.left_out(self.state, config, build, called))
+            ledger.dispatch(build)
+            if called and called.by_change and build.change:
+                self._scarce.learn(config, build.change, called.by_change)
+
     def forge_asked(self, now: float, build_id: int) -> None:
         self.planner.hand_merges.answered(build_id)
 
@@ -366,7 +378,7 @@ class Gate:
     # The pool.
 
     def pool_changed(self, live_workers: int, machines: int, limit: LabelLimit | None = None) -> None:
-        self.pauses.pool_counted(live_workers, machines, limit)
+        self._scarce.pool_counted(self._config, live_workers, machines, limit)
 
     def hang_limit(self, shard: int) -> HangLimit:
         """Any change can move a test to another shard, so a job's shards share what they have learnt."""
@@ -374,7 +386,7 @@ class Gate:
         if shard not in passes or self.state.job != self._job_digest:
             return UNLEARNT
         limit = widest([passes[each].limit for each in self._config.job_shards(shard) if each in passes])
-        return limit.at_least([job for job in self._config.jobs for _ in range(job.shards)][shard])
+        return limit.at_least([job for job in self._config.voting_jobs for _ in range(job.shards)][shard])
 
     def changes_in(self, build_id: int) -> set[int] | None:
         """Those of the build's changes that have not merged. None once it is archived."""
@@ -569,6 +581,8 @@ class Gate:
         state, ledger, pauses = self.state, self._at(now), self.pauses
         self.planner.begin_pass(main_is_fresh=self._main_is_fresh)
         self._main_is_fresh = False
+        self._scarce.measure(self._config)
+        self._scarce.replan(self._config)
         if not (pauses.workers or pauses.find("counting_workers")) and (lost := losses.pool_lost(state, now)):
             ledger.write(lost)
         pause_due = timed_pauses.follow_clock(ledger, time_of_day or now)
@@ -590,6 +604,7 @@ class Gate:
             wakes += [self._use_spare_workers(), self.sides.step(now, may_start=pauses.may_build)]
             wakes += [ledger.dispatch_due(), pauses.retry_at if pauses.retry_at > now else None]
         self._policy_error = error
+        self._scarce.measure(self._config)
         pauses.end("content_host", "cant_build")
         if (why := self._why_front_cant_build()) and (awaited := state.awaited):
             pauses.begin(Pause("cant_build", why, awaited.id))
@@ -678,6 +693,7 @@ class Gate:
         with self._in_policy():
             wake_at = self.policy.plan(planner)
         self._retry_stranded(unobserved)
+        self._scarce.build_first_change()
         self._ledger.cancel_needless_controls()
         # The policy may have ended the head, or cancelled a build that its verdict needs.
         if state.index > watched:

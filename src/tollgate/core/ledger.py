@@ -7,10 +7,12 @@ from collections.abc import Callable, Iterable
 from itertools import islice, takewhile
 from typing import Concatenate, ParamSpec, Protocol, TypeVar
 
+from tollgate.base.config import Config
 from tollgate.base.errors import TollgateError
 from tollgate.core import records as r
+from tollgate.core import scopes
 from tollgate.core.apply import apply
-from tollgate.core.effects import Assemble, Dispatch, Effect, Release
+from tollgate.core.effects import Assemble, Dispatch, Effect, Release, Scope
 from tollgate.core.model import Base, Build, BuildKind, Candidate, Reason, ShardResult
 from tollgate.core.rules import RuleViolation
 from tollgate.core.state import State
@@ -49,6 +51,9 @@ class Ledger:
     def __init__(self, state: State) -> None:
         self.state = state
         self.now = 0.0
+        # Main's job definitions, and their digest and the index at which their `paths` last went on record.
+        self.config: Config | None = None
+        self._declared = ("", 0)
         self.records: list[r.Record] = []
         self.effects: list[Effect] = []
         # How many workers the live builds hold or wait for.
@@ -210,7 +215,21 @@ class Ledger:
         # A merged candidate has no broken one ahead of it.
         return any(candidate.broken for candidate in takewhile(lambda each: each.tree is None, lineage))
 
+    def scope(self, build: Build, skipped: tuple[int, ...]) -> None:
+        state, wanted = self.state, _workers_wanted(build)
+        digest, index = self._declared
+        if self.config and (digest != state.job or state.index > index + scopes.DECLARED_EVERY):
+            self.write(scopes.declaration(self.now, state.job, self.config))
+            self._declared = state.job, state.index
+        self.write(r.Scoped(self.now, build.id, skipped))
+        self.workers_wanted += _workers_wanted(build) - wanted
+
     def dispatch(self, build: Build) -> None:
+        if self.config and scopes.is_unscoped(self.config, build):
+            if isinstance(settled := scopes.settle(self.state, self.config, build), Scope):
+                self.effects.append(settled)
+                return
+            self.scope(build, settled)
         earlier = self.state.builds_of(self.state.candidates[build.candidate])
         # Aborts lead to a verdict, which the losses of an outage before them must not put off.
         aborted = [bool(other.aborted_on) for other in earlier if other.state == "lost"]
@@ -270,7 +289,7 @@ class Ledger:
                 build.attempt,
                 build.priority,
                 avoid,
-                build.only,
+                tuple(build.shard_numbers) if build.skipped else build.only,
                 self._timeout_factor(build),
                 prefer,
                 is_hint=build.job_kind == "scout",

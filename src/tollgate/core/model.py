@@ -16,6 +16,7 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from tollgate.base.config import Job
 from tollgate.core.ci_runs import CiRun
 from tollgate.core.verdicts.passes_owed import NOTHING_OWED, PassesOwed
 
@@ -291,6 +292,12 @@ class LabelLimit(Struct, frozen=True, gc=False):
     builds: int
     # If none can: what is lacking, in words.
     shortage: str
+    # Its gate's part of a pool that several share, if that is less than all.
+    most_builds: int | None = None
+
+    def for_jobs(self, jobs: Sequence[Job]) -> "LabelLimit":
+        """The same, for builds that run only these."""
+        return self
 
 
 class Seat(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -365,6 +372,9 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     shards: int
     # The shards that it runs, in order, if it leaves any shard or test out. So a short run always has them.
     only: tuple[int, ...] = ()
+    # Those of them that its diff does not call for, once it `is_scoped`. See `scopes`.
+    skipped: tuple[int, ...] = ()
+    is_scoped: bool = False
     focus: Focus | None = None
     # Whether its first failed shard stops the others.
     fail_fast: bool = True
@@ -529,7 +539,14 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     @property
     def shard_numbers(self) -> Sequence[int]:
         """The shards that it runs. Each holds one worker."""
-        return self.only or range(self.shards)
+        planned = self.only or range(self.shards)
+        return [each for each in planned if each not in self.skipped] if self.skipped else planned
+
+    def runs_jobs_of(self, other: "Build") -> bool:
+        """Whether it skips none that the other runs. One that has yet to be scoped asks for nothing."""
+        if not self.skipped or not (other.is_scoped or other.started_index):
+            return True
+        return self.job == other.job and {*self.skipped} <= {*other.skipped}
 
     @property
     def first_started_at(self) -> float | None:

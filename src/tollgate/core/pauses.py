@@ -76,6 +76,8 @@ class Pauses:
         self._config = config
         self.workers = 0
         self.machines = 0
+        # No build of every job could run, though builds that leave some out go on.
+        self.lacks_some_job = False
         # When a refused push may be tried again.
         self.retry_at = 0.0
         self._refusals = 0
@@ -105,15 +107,18 @@ class Pauses:
         for kind in kinds:
             self._of_this_term.pop(kind, None)
 
-    def pool_counted(self, workers: int, machines: int, limit: LabelLimit | None = None) -> None:
+    def pool_counted(
+        self, workers: int, machines: int, limit: LabelLimit | None = None, least: int | None = None
+    ) -> None:
+        """`least` takes the place of `min_workers`."""
         self.workers, self.machines = workers, machines
         self.end("counting_workers", "too_few_workers")
         if limit:
             self.workers, workers = limit.builds * self._shards, limit.workers
         if limit and limit.shortage:
             self.begin(Pause("too_few_workers", limit.shortage))
-        elif workers < self.min_workers:
-            self.begin(Pause("too_few_workers", f"{workers} live, {self.min_workers} needed"))
+        elif workers < (least := least or self.min_workers):
+            self.begin(Pause("too_few_workers", f"{workers} live, {least} needed"))
 
     def forge_answered(self, held: Mapping[int, str], outage: str) -> None:
         """It replaces the last answer."""

@@ -356,6 +356,28 @@ class Planned(Fact, frozen=True):
     is_uncached: bool = False
 
 
+class JobPaths(Struct, frozen=True, gc=False):
+    name: str
+    shards: int
+    # With none, it always runs.
+    paths: tuple[str, ...]
+
+
+class PathsDeclared(Fact, frozen=True):
+    """The voting jobs of the definitions with this digest, in the order of their shards. For the audit."""
+
+    job: str
+    jobs: tuple[JobPaths, ...]
+    jobs_file: str | None
+
+
+class Scoped(Fact, frozen=True):
+    """The build leaves these shards out, since nothing that it tests touches their jobs' `paths`."""
+
+    build: int
+    skipped: tuple[int, ...]
+
+
 class Prioritized(Fact, frozen=True):
     build: int
     priority: int
@@ -658,6 +680,8 @@ Record = (
     | Awaited
     | Voided
     | Planned
+    | PathsDeclared
+    | Scoped
     | Prioritized
     | Started
     | CiRepeated

@@ -420,7 +420,7 @@ class State(Struct, kw_only=True, dict=True):
         """Whether it runs every test that the other does, apart from their changes'. See `diffs`."""
         if self.shows_every_file and build.may_select and not other.may_select:
             return False
-        return not self.selects_tests or build.base_depth <= other.base_depth
+        return not self.selects_tests or (build.base_depth <= other.base_depth and build.runs_jobs_of(other))
 
     def with_parents(self, change: Change) -> list[Change]:
         """A queued change and all the queued ones that it needs, in queue order."""

@@ -89,6 +89,8 @@ class Trend(Struct, dict=True):
     run_seconds: float | None = None
     # The latest passes of changes. They differ widely if the job tests only what changed.
     recent_runs: list[float] = field(default_factory=list)
+    # By shard, if jobs have `paths`: its last pass. A build that skips some counts as if it had run them.
+    shard_seconds: dict[int, float] = field(default_factory=dict)
     # Of the record that began this term. A build that started earlier did so by another leader's clock.
     elected_index: int = 0
 
@@ -172,6 +174,9 @@ class Trend(Struct, dict=True):
         scouted = held - wasted if build.kind == "scout" else 0.0
         self._add(Period(int(at), worker_seconds=held, wasted_seconds=wasted, scout_seconds=scouted))
         if build.state == "passed" and not (build.only or build.is_uncached):
+            if build.is_scoped:
+                seconds = max([seconds, *(self.shard_seconds.get(each, 0) for each in build.skipped)])
+                self.shard_seconds |= {each.shard: each.seconds for each in build.results}
             usual = self.run_seconds or seconds
             self.run_seconds = usual + thresholds.run_time_weight * (seconds - usual)
             if build.kind != "main":

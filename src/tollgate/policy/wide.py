@@ -16,7 +16,16 @@ from tollgate.policy.landing import cancel_other_futures, end_front
 
 FAILURES_TO_REJECT = 2
 WALKS_PER_RUN, SHORT_QUEUE = 64, 64
-_ROUTINE = (r.Planned, r.Started, r.ShardEnded, r.Extended, r.Assembled, r.LandingIntended, r.Learned)
+_ROUTINE = (
+    r.Planned,
+    r.Scoped,
+    r.Started,
+    r.ShardEnded,
+    r.Extended,
+    r.Assembled,
+    r.LandingIntended,
+    r.Learned,
+)
 
 
 class Wide:

@@ -34,7 +34,9 @@ def fair_part(supply: float, share: float, others: Iterable[tuple[float, float]]
 
 class Fairness:
     def __init__(self, config: Config, epoch: int, roster: Roster) -> None:
-        self._jobs, self._shards, self._roster = config.jobs, config.shards, roster
+        # A label that only some builds need must not shrink its part. The gates take turns at those workers.
+        self._jobs = [replace(job, labels=()) if job.paths else job for job in config.voting_jobs]
+        self._shards, self._roster, self._has_paths = config.shards, roster, config.has_paths
         self._patience = config.cluster.worker_lease_seconds
         labels = frozenset(label for job in config.jobs for label in job.labels)
         self.claim = Claim(gate=config.gate, version=(epoch, 0), share=config.repo.share, labels=labels)
@@ -134,6 +136,8 @@ class Fairness:
         """What the policy should plan for."""
         self._divide()
         limit = by_labels or LabelLimit(live := self._roster.live, live // self._shards, "")
+        if self._has_paths:
+            return replace(limit, builds=min(limit.builds, self._builds), most_builds=self._builds)
         return replace(limit, builds=self._builds) if self._builds < limit.builds else by_labels
 
     # For the scheduler.

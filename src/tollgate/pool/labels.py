@@ -18,9 +18,18 @@ def wanted_by_label(jobs: Sequence[Job], workers: float) -> dict[str, int]:
 
 
 def label_limit(jobs: Sequence[Job], live: Counts) -> LabelLimit | None:
-    """`live` counts the workers by their labels. None if no job has a label."""
-    if not any(job.labels for job in jobs):
-        return None
+    """`live` counts the workers by their labels. None if no job has a label or `paths`."""
+    return _limit(jobs, live) if any(job.labels or job.paths for job in jobs) else None
+
+
+class _Counted(LabelLimit, frozen=True):
+    live: tuple[tuple[Labels, int], ...] = ()
+
+    def for_jobs(self, jobs: Sequence[Job]) -> LabelLimit:
+        return _limit(jobs, dict(self.live))
+
+
+def _limit(jobs: Sequence[Job], live: Counts) -> LabelLimit:
     shards = Counter(Labels(job.labels) for job in jobs for _ in range(job.shards))
     workers = sum(count for kind, count in live.items() if any(needs <= kind for needs in shards))
 
@@ -28,7 +37,10 @@ def label_limit(jobs: Sequence[Job], live: Counts) -> LabelLimit | None:
         return share_out({needs: builds * count for needs, count in shards.items()}, live) is None
 
     builds = bisect_left(range(1, workers // shards.total() + 1), True, key=are_too_many)
-    return LabelLimit(workers, builds, "" if builds else _shortage(jobs, live))
+    shortage = "" if builds else _shortage(jobs, live)
+    if any(job.paths for job in jobs):
+        return _Counted(workers, builds, shortage, live=tuple(live.items()))
+    return LabelLimit(workers, builds, shortage)
 
 
 def _shortage(jobs: Sequence[Job], live: Counts) -> str:

@@ -28,8 +28,8 @@ class Orders:
     def __init__(self, config: Config, epoch: int, hang_limit: Callable[[int], HangLimit]) -> None:
         self._config, self._epoch, self._hang_limit = config, epoch, hang_limit
         self._job_digest, self._focusing = config.job_digest, config.focusing_shards
-        self._jobs = [(job, shard) for job in config.jobs for shard in range(job.shards)]
-        self._labels = [Labels(job.labels) for job in config.jobs for _ in range(job.shards)]
+        self._jobs = [(job, shard) for job in config.voting_jobs for shard in range(job.shards)]
+        self._labels = [Labels(job.labels) for job in config.voting_jobs for _ in range(job.shards)]
         self._limits = [hang_limit(shard) for shard in range(config.shards)]
         self._aliases = aliases_of(config.repo.branch, config.default_branch)
         self.precautions = Precautions()

@@ -41,7 +41,7 @@ class WorkerReconciler:
         self._listener, self._send = listener, send
         self.orders = Orders(config, epoch, listener.hang_limit)
         self._side_start = partial(side_start, config, epoch)
-        self.roster = Roster(config.shards, config.jobs)
+        self.roster = Roster(config.shards, config.voting_jobs)
         self.placements = Placements()
         self.handover = Handover(epoch, self._lease)
         least_workers = max(config.queue.min_workers or 0, config.shards)

@@ -244,7 +244,9 @@ def _compared_as(row: BuildRow) -> str | None:
         return None
     if build.subject:
         # A control's job gets another base, and so may run other tests than the rest of its tree's builds.
-        return f"{tree} {build.purpose} {build.subject} {build.only}"
+        return f"{tree} {build.purpose} {build.subject} {build.only}{build.skipped or ''}"
+    if build.skipped:
+        return None if build.only and build.state == "passed" else f"{tree} {build.skipped}"
     # A pass of some shards says nothing about a test in another.
     return None if build.only and build.state == "passed" else tree
 

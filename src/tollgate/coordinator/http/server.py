@@ -171,7 +171,7 @@ class Api:
     async def _metrics(self, _: web.Request) -> web.Response:
         leader = self._election.leader
         readings = leader.readings(self._election.store_trouble) if leader else {}
-        body = self._context.metrics.render(readings, self._context.config.jobs)
+        body = self._context.metrics.render(readings, self._context.config.voting_jobs)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def _openapi(self, _: web.Request) -> web.Response:

@@ -32,6 +32,7 @@ from tollgate.coordinator.leadership.shared_drains import SharedDrains
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.merging.dispatcher import Dispatcher
+from tollgate.coordinator.merging.job_choice import JobChoice
 from tollgate.coordinator.merging.sides import SideMerges
 from tollgate.coordinator.merging.worker_executor import WorkerExecutor
 from tollgate.coordinator.restore.homes import home_of
@@ -116,6 +117,7 @@ class Leader:
         self._outbox = mode.outbox(engine, archive, mirror, origin, lander_is_due)
         self._dispatcher = Dispatcher(engine, context.merger, self._assembler, self.pool, self.publisher.has)
         self._sides = SideMerges(config, engine, mirror, context.merger, self.pool, self._require_main)
+        self._job_choice = JobChoice(engine, mirror, self._assembler)
         self._pins = pins = mode.pins(engine, mirror, origin, self._outbox, kept)
         self._takeover = mode.takeover(
             store,
@@ -271,6 +273,7 @@ class Leader:
             self._assembler.keep_merging(),
             self._dispatcher.run(),
             self._sides.run(),
+            self._job_choice.run(),
             self._snapshots.run(),
             self.mover.run(lambda: self.origin.takes_pushes and self._holds_branch()),
             self._indexer.run(),
@@ -342,6 +345,8 @@ class Leader:
                     self.pool.release(effect.build)
                 case effects.Assemble():
                     self._assembler.assemble(effect.candidate)
+                case effects.Scope():
+                    self._job_choice.ask(effect)
                 case effects.Dispatch():
                     (self._sides.add if effect.aside else self._dispatcher.dispatch)(effect)
                 case effects.PrepareSide():

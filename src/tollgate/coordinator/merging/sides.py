@@ -17,6 +17,7 @@ from tollgate.core.sides.model import Side
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.touched import Touched
 from tollgate.pool.executor import Executor, ReadyBuild
 from tollgate.runtime.tasks import race
 
@@ -97,7 +98,13 @@ class SideMerges:
 
     async def jobs_for(self, side: Side, base: str, tree: str) -> Sequence[Job]:
         """`tree` is its commit merged into `base`, which is a commit of main."""
-        return [job for job in self._config.jobs if not side.jobs or job.name in side.jobs]
+        config, objects = self._config, self._mirror.objects
+        jobs = [job for job in config.jobs if not side.jobs or job.name in side.jobs]
+        if not any(job.paths for job in jobs):
+            return jobs
+        touched = Touched(config.jobs, config.jobs_file, objects.read_tree)
+        called = await touched.jobs((objects.tree_of(base), tree))
+        return [job for job in jobs if job.name in called]
 
     async def _start(self, side: Side, dispatch: Dispatch) -> None:
         merged, run = self._merged.get(side.id), side.run

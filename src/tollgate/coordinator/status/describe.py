@@ -200,7 +200,7 @@ def _job_names(config: Config, build: Build) -> list[str]:
     """By shard. They are not known for a build that ran under other job definitions."""
     if build.job != config.job_digest:
         return [""] * build.shards
-    return ["ci"] if config.ci else [job.name for job in config.jobs for _ in range(job.shards)]
+    return ["ci"] if config.ci else [job.name for job in config.voting_jobs for _ in range(job.shards)]
 
 
 def describe_build(config: Config, row: BuildRow) -> BuildView:
@@ -241,5 +241,6 @@ def describe_build(config: Config, row: BuildRow) -> BuildView:
         started_at=build.first_started_at,
         ended_at=build.ended_at,
         shards=shards,
+        skipped_jobs=[name for name in dict.fromkeys(names[each] for each in build.skipped) if name],
         ci=build.ci,
     )

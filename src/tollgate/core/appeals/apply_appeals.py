@@ -28,7 +28,7 @@ def open_for(state: State, change: Change, verdict: Build | None, tree: str | No
             appeal = Appeal(
                 tree=tree, base=verdict.base, job=verdict.job, shards=verdict.shards, rounds=rounds
             )
-            appeal.is_won = bool(change.lapsed)
+            appeal.skipped, appeal.is_won = verdict.skipped, bool(change.lapsed)
             if verdict.id in state.builds:
                 appeal.patience = state.candidates[verdict.candidate].patience
                 if change.confirmation == "pending":
@@ -46,7 +46,7 @@ def _keep_builds(state: State, suspect: Candidate, appeal: Appeal) -> None:
 
 
 def _opens_a_round(state: State, appeal: Appeal, build: Build) -> bool:
-    is_alike = not state.selects_tests or build.base == appeal.base
+    is_alike = not state.selects_tests or (build.base, build.skipped) == (appeal.base, appeal.skipped)
     return is_alike and build.job_kind == "chain" and _has_passed(state, appeal, build)
 
 

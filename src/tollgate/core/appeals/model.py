@@ -31,6 +31,7 @@ class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
     base: str = ""
     job: str = ""
     shards: int = 0
+    skipped: tuple[int, ...] = ()
     patience: int = 1
     # While the verdict is pending: the candidate with the proof's first builds, unless a restore lost it.
     suspect: int | None = None

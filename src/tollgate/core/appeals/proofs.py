@@ -66,7 +66,9 @@ class PendingProof:
         self._failed = [each for each in self._order.failures if not each.is_uncached]
 
     def _has_the_same_diff(self, build: Build) -> bool:
-        return not self._state.selects_tests or build.base == self._appeal.base
+        return not self._state.selects_tests or (
+            build.base == self._appeal.base and (not build.is_scoped or build.skipped == self._appeal.skipped)
+        )
 
     def ending(self, now: float) -> r.Upheld | r.Lapsed | None:
         """None while it goes on."""

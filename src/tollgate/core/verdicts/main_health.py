@@ -42,7 +42,7 @@ def _watch(state: State, planner: Planner, pauses: Pauses) -> float | None:
     if head:
         _make_up_passes(state, planner, head)
     tests = [build for build in controls.of_main(state) if build.live]
-    why = _why_test_main(state, planner, head, pauses.machines)
+    why = _why_test_main(state, planner, head, pauses)
     if why and not tests:
         planner.controls.test_main(_whose_tests(state), why)
     elif not (why or state.doubt.failing):
@@ -88,14 +88,14 @@ def _make_up_passes(state: State, planner: Planner, head: Candidate) -> None:
             planner.start(head, "chain", FIRST, "It needs more passes, since it has failed before")
 
 
-def _why_test_main(state: State, planner: Planner, head: Candidate | None, machines: int) -> str | None:
+def _why_test_main(state: State, planner: Planner, head: Candidate | None, pauses: Pauses) -> str | None:
     if MAIN in state.doubt.failing:
         return "main failed its last test"
     if head and not state.passed(head) and rules.is_unbuildable(failures := planner.failures(head)):
-        if not rules.verdict(state, head, rules.Bar(machines)):
+        if not rules.verdict(state, head, rules.Bar(pauses.machines)):
             return f"tells whether change {failures[0].change} can't be built, or main can't"
     # In a short pool the head's own build comes first: if it passes, main is settled too.
-    elif state.queue and not state.main_passed and planner.capacity > 2:
+    elif state.queue and not state.main_passed and planner.capacity > 2 and not pauses.lacks_some_job:
         return "main has not been tested"
     return None
 
@@ -207,11 +207,13 @@ def likely_fix(state: State) -> Change | None:
     # What main fails with no change's files in its diff, it fails with any.
     bare = (each for each in tests if not each.subject and each.state == "failed")
     always_fail = set(map(_failed_test, bare)) if MAIN in state.doubt.failing else set()
-    failures = (each.id for each in tests if each.state == "failed" and _failed_test(each) in always_fail)
-    last_failure, checks = max(failures, default=0), _checks(tests)
+    failures = (each for each in tests if each.state == "failed" and _failed_test(each) in always_fail)
+    last, checks = max(failures, key=lambda each: each.id, default=None), _checks(tests)
     for change, passed in _passes_alone(state):
         checked = {each.state for each in _since(checks[change.id], passed)}
-        still_fails = last_failure > passed.id
+        still_fails = bool(last and last.id > passed.id) and not (
+            last and last.failure and last.failure.shard in passed.skipped
+        )
         if "passed" not in checked and ("failed" in checked or still_fails):
             return change
     return None

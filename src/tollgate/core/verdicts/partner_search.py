@@ -86,7 +86,7 @@ class PartnerSearch:
         return (
             (verdict.failure.shard,)
             if verdict.failure and not search.wanted[0].is_whole
-            else range(verdict.shards)
+            else verdict.shard_numbers
         )
 
     def _step_all(self, reserve: int, *, may_start: bool) -> None:
@@ -151,7 +151,7 @@ class PartnerSearch:
         while search.wanted and verdict.failure:
             if spare - len(shards := self._shards(search)) < reserve:
                 break
-            only = tuple(shards) if len(shards) < verdict.shards else ()
+            only = tuple(shards) if len(shards) < len(verdict.shard_numbers) else ()
             search.live.append(build := self._start(search, search.wanted.pop(0), verdict, only))
             spare -= build.unfinished
         return spare
@@ -192,6 +192,7 @@ def is_about_a_probe(state: State, record: r.Record) -> bool:
             return record.candidate in state.candidates and bool(state.candidates[record.candidate].probe)
         case (
             r.Planned()
+            | r.Scoped()
             | r.Started()
             | r.CiRepeated()
             | r.CheckReported()

@@ -52,7 +52,7 @@ class AppealReferee:
         verdict = self._verdicts.get(build.path.last)
         promise(3, verdict and verdict.tree, f"build {build.id} repeats no verdict")
         assert verdict
-        was, now = ((each.job, each.shards, each.base) for each in (verdict.build, build))
+        was, now = ((each.job, each.base) for each in (verdict.build, build))
         promise(3, was == now and build.is_whole, f"build {build.id} is unlike the verdict's")
         if build.is_uncached and build.purpose == "rebuild":
             verdict.live.add(build.id)
@@ -61,6 +61,10 @@ class AppealReferee:
         if not (verdict := self._verdicts.get(build.path.last)):
             return
         verdict.live.discard(build.id)
+        if build.started and build.kind != "chain":
+            promise(
+                3, build.shards == verdict.build.shards, f"build {build.id} ran other jobs than the verdict"
+            )
         has_passed = build.state == "passed" and tree == verdict.tree
         if not build.is_uncached:
             verdict.has_passed_as_it_failed |= has_passed

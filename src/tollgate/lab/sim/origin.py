@@ -22,6 +22,8 @@ class Patch:
     on: str | None = None
     # The patches that it can't be merged with, each with the paths that conflict.
     conflicts: Mapping[str, Sequence[str]] = field(default_factory=dict)
+    # What it edits, for jobs that have `paths`.
+    files: Sequence[str] = ()
 
 
 T = TypeVar("T")
@@ -171,6 +173,10 @@ class Origin(ABC, Generic[AnyPatch]):
             names.append(name)
             name = self.patches[name].on
         return names
+
+    def files_between(self, old: Content, new: Content) -> list[str]:
+        names = (*new.minus(old), *old.minus(new))
+        return [file for name in names for file in self.patches[name].files or [name]]
 
     def covers(self, name: str) -> tuple[str, ...]:
         main = self.content()

@@ -6,10 +6,13 @@ change that it adds to main as that last moved from outside.
 
 from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
+from itertools import chain
 from typing import Any
 
 from msgspec import json
 
+from tollgate.base.config import Job
+from tollgate.lab.sim import paths_referee
 from tollgate.lab.sim.appeal_referee import AppealReferee
 from tollgate.lab.sim.attempts import Attempt, Json, Path, Prospects, promise
 from tollgate.lab.sim.front_referee import FrontReferee
@@ -32,6 +35,7 @@ class Terms:
     min_workers: int
     dry_run: bool
     confirm_first: bool
+    jobs: tuple[Job, ...] = ()
     workers: int = 0
     machines: int = 0
 
@@ -352,6 +356,10 @@ class Referee:
             self.appeals.planned(build)
             self.pending.planned(build, probe, self._failed_on[path.last])
 
+    def _on_scoped(self, record: Json) -> None:
+        paths_referee.scoped(self.builds[record["build"]], record)
+        self.seen["skipped some jobs"] += bool(record["skipped"])
+
     def _tree_run_by(self, build: Attempt) -> str | None:
         return next((run.tree for run in self._runs(build)), None)
 
@@ -489,7 +497,12 @@ class Referee:
         promise(1, build.path is ahead.path, f"build {build.id} passed on another base")
         promise(1, build.job == self.terms.job, "other jobs passed")
         self._luck.check_landing(build.path, step["changes"])
-        promise(1, build.shards == list(range(self.terms.shards)), "only some shards passed")
+        if any(job.paths for job in self.terms.jobs):
+            origin, tested = self._origin, self._origin.trees[step["tree"]]
+            files = (origin.files_between(old, tested) for old in (origin.content(build.base), ahead.content))
+            paths_referee.check_landing(build, self.terms.jobs, chain(*files))
+        else:
+            promise(1, build.shards == list(range(self.terms.shards)), "only some shards passed")
         *carried, last = step["changes"]
         is_a_stack = self._main_has_failed and {*map(self._commit, carried)} <= {*self._covers(last)}
         promise(1, len(carried) < self.terms.max_carry or is_a_stack, "too many changes in one commit")
@@ -515,6 +528,7 @@ class Referee:
             promise(
                 4, not lacking, f"build {passed.id} lacks {[*lacking]}, which failed build {failed.id} had"
             )
+            promise(4, {*failed.shards} <= {*passed.shards}, f"build {passed.id} lacks jobs of {failed.id}")
             self.seen["landed after a failure that selected its tests"] += 1
             self.seen["landed on an older base"] += passed.base != self._main
 
@@ -523,7 +537,10 @@ class Referee:
 
     def _holds_diff_of(self, build: Attempt, other: Attempt) -> bool:
         content = self._origin.content
-        return not self._selects_tests or not content(build.base).minus(content(other.base))
+        has_its_jobs = {*other.shards} <= {*build.shards}
+        return not self._selects_tests or (
+            has_its_jobs and not content(build.base).minus(content(other.base))
+        )
 
     def _missing_parents(self, change: int) -> set[int]:
         return {parent for parent in self._parents[change] if self.endings.get(parent) != "merged"}

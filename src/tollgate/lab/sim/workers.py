@@ -80,6 +80,7 @@ class Node:
     silent: bool = False
     leaving: bool = False
     why_unsealed: str = ""
+    labels: tuple[str, ...] = ()
     boots: int = 0
     serial: int = 0
     held: Held | None = None
@@ -96,6 +97,7 @@ class Node:
             held=self.held,
             leaving=self.leaving,
             why_unsealed=self.why_unsealed,
+            labels=self.labels,
         )
 
 

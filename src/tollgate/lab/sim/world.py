@@ -8,9 +8,10 @@ import msgspec
 
 from tollgate.base.config import Config
 from tollgate.base.errors import Conflict, Unavailable
+from tollgate.base.job_paths import JobMarks
 from tollgate.core.appeals.returns import ONLY_ONCE, in_place_of, require_returnable, return_key
 from tollgate.core.apply import apply
-from tollgate.core.effects import Assemble, Dispatch, Effect, ListLanded, Push, ReadMain, Release
+from tollgate.core.effects import Assemble, Dispatch, Effect, ListLanded, Push, ReadMain, Release, Scope
 from tollgate.core.gate import Gate
 from tollgate.core.model import (
     Approval,
@@ -26,6 +27,7 @@ from tollgate.core.outcomes import ShardOutcome
 from tollgate.core.policy import MakePolicy
 from tollgate.core.records import Record, encode_record, record_decoder
 from tollgate.core.requests import queued_as, same_approval
+from tollgate.core.scopes import Called
 from tollgate.core.state import State
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.core.verdicts.passes_owed import NOTHING_OWED
@@ -52,6 +54,7 @@ class Leader:
         self.gate, self.epoch = gate, gate.state.epoch
         self.merges: list[int] = []
         self.to_list: list[int] = []
+        self.to_scope: list[Scope] = []
         self.push: Landing | None = None
         # How the host answered a push whose outcome the gate has not been told.
         self.answer = "the leader changed" if gate.state.landing else None
@@ -70,6 +73,8 @@ class Leader:
         match effect:
             case Assemble():
                 self.merges.append(effect.candidate)
+            case Scope():
+                self.to_scope.append(effect)
             case Dispatch():
                 self.unreleased.add(effect.build)
                 self.scheduler.dispatch(effect, NO_TICKET)
@@ -147,6 +152,8 @@ class World:
     leader: Leader
     # A policy may raise these, and is then made anew. Anything else ends the run.
     tolerated: tuple[type[Exception], ...] = ()
+    # If not, the caller has to `scope` the builds.
+    scopes_at_once = True
 
     def __init__(
         self,
@@ -212,9 +219,10 @@ class World:
             config.job_digest,
             config.shards,
             1 if config.repo.merge_method == "squash" else config.queue.max_carry,
-            max(config.queue.min_workers or 0, config.shards),
+            max(config.queue.min_workers or 0, 1 if config.has_paths else config.shards),
             config.repo.dry_run,
             config.queue.confirm_first,
+            config.jobs,
         )
         name = f"c{self._epoch}"
         # A policy that is on trial gets no help.
@@ -246,6 +254,8 @@ class World:
         while leader.to_list:
             id, leader.wake_at = leader.to_list.pop(), self.time
             self.gate.landed_listed(self.now, id, self._landed_since_fork(self.change(id)))
+        while leader.to_scope and self.scopes_at_once:
+            self.scope(leader.to_scope.pop(0))
         leader.send_orders()
 
     def _compare_queues(self) -> None:
@@ -423,6 +433,19 @@ class World:
                 )
         return tried
 
+    def scope(self, scope: Scope) -> None:
+        state, origin, called = self.state, self.origin, None
+        self.merge(scope.candidate)
+        build, candidate = state.builds.get(scope.build), state.candidates.get(scope.candidate)
+        if build and candidate and candidate.tree:
+            rule, content = JobMarks(scope.jobs, scope.jobs_file), origin.trees[candidate.tree]
+            ahead = state.candidates.get(candidate.parent or 0)
+            own = origin.files_between(origin.trees[ahead.tree], content) if ahead and ahead.tree else []
+            files = origin.files_between(origin.content(build.base), content)
+            called = Called(rule.for_files(files), rule.for_files(own) if scope.steps else None)
+        self.gate.scoped(self.now, scope.build, called)
+        self.leader.wake_at = self.time
+
     def push(self, leader: Leader) -> None:
         """Any leader may try, an old one too. Only `learn_outcome` tells the gate."""
         landing, leader.push = leader.push, None
@@ -476,7 +499,8 @@ class World:
         terms, roster = self.referee.terms, self.leader.scheduler.roster
         news = (terms.workers, terms.machines) != (roster.live, roster.live_machines)
         terms.workers, terms.machines = roster.live, roster.live_machines
-        self.leader.pool_changed(terms.workers, terms.machines)
+        limit = roster.label_limit() if self.config.has_paths else None
+        self.leader.pool_changed(terms.workers, terms.machines, limit)
         return news
 
     def serve_pool(self) -> bool:

@@ -415,7 +415,8 @@ def _shown(build: Build, row: int, run: float) -> tuple[list[float], list[Failur
     ran = math.nan if build.live else max((build.ended_at or 0) - began, 0.0)
     reach = [ran if shard in build.shard_numbers else 0.0 for shard in range(build.shards)]
     ends = {result.shard: result.seconds for result in build.results}
-    for shard in ends:
+    # Nothing in the build can fail a shard that it skips.
+    for shard in (*ends, *build.skipped):
         reach[shard] = math.inf
     failures: dict[tuple[str, int | None], Failure] = {}
     signs: dict[int, set[str]] = {}
@@ -433,7 +434,7 @@ def _shown(build: Build, row: int, run: float) -> tuple[list[float], list[Failur
             failure.stopped += 1
             reach[shard] = SURELY_REACHED * seconds
     early = [each for each in failures.values() if each.sign == UNNAMED and each.seconds < ENDED_EARLY * run]
-    for failure in early if len(early) == build.shards else ():
+    for failure in early if len(early) == build.shards - len(build.skipped) else ():
         failure.shards = failure.stopped = len(early)
     if build.aborted_on and not failures:
         return reach, [Failure(build, row, ABORTED, 0, INSTANT, build.shards, build.shards)]

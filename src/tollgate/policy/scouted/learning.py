@@ -60,7 +60,8 @@ class Learner:
             is_mishap, 1 if is_mishap or build.state == "passed" else min(seconds / straggling, 1)
         )
         if build.state == "passed" and build.kind != "main":
-            remember(traits.passes, round(build.seconds, 3))
+            skipped = (self._state.trend.shard_seconds.get(each, 0) for each in build.skipped)
+            remember(traits.passes, round(max([build.seconds, *skipped]), 3))
 
     def _scout_failed(self, build: Build) -> None:
         candidate, entries = self._state.candidates[build.candidate], self._line.entries

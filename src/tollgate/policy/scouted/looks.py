@@ -152,7 +152,7 @@ class Looks:
                 shards = {shard for shard, seconds in enumerate(reach) if not seconds < round.job.run}
                 whole.update(shards.difference(self._doomed.get(build.id, ())))
             elif build.live:
-                whole.update(build.shard_numbers)
+                whole.update(build.shard_numbers, build.skipped)
         untested = {shard for shard in range(round.planner.shards) if shard not in whole}
         if not whole and entry.looks[kind]:
             if kind == FIRST:

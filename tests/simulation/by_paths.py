@@ -1,0 +1,42 @@
+"""The same storm and calm with three jobs that have `paths`. Some patterns vouch for more than is true."""
+
+from msgspec.structs import replace
+
+from tests.simulation.large_pool import LargePool
+from tests.simulation.origin import Patch
+from tollgate.base.config import Config
+
+FOLDERS = ("go", "py", "docs")
+
+
+class ByPaths(LargePool):
+    POOLS = (3, 6, 12, 30, *LargePool.POOLS)
+
+    def __init__(self, seed: int, policy: str) -> None:
+        super().__init__(seed, policy)
+        self.world.scopes_at_once = False
+
+    def _draw_config(self, seed: int, policy: str) -> Config:
+        config = super()._draw_config(seed, policy)
+        jobs = [replace(config.jobs[0], name=each, shards=1, paths=(f"{each}/**",)) for each in FOLDERS]
+        if seed % 5 == 4:
+            jobs[-1] = replace(jobs[-1], paths=None)
+        return replace(config, jobs=tuple(jobs))
+
+    def _write_patch(self) -> Patch:
+        patch, chance = super()._write_patch(), self._chance
+        # That job has the test which the patch may break.
+        own = FOLDERS[int(patch.name[1:]) % len(FOLDERS)]
+        folders = chance.choices([[own], [own, chance.choice(FOLDERS)], ["other"], ["go"]], [14, 3, 1, 2])[0]
+        patch.files = [f"{folder}/{patch.name}" for folder in folders]
+        return patch
+
+    def _merge(self) -> None:
+        super()._merge()
+        due = self.world.leader.to_scope
+        while due and (self._calm or self._chance.random() < 0.9):
+            self.world.scope(due.pop(self._chance.randrange(len(due))))
+
+    def _drain(self) -> None:
+        self.world.scopes_at_once = True
+        super()._drain()
