@@ -218,6 +218,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [where-the-time-goes](where-the-time-goes.md): The main job at full size, beside its limit, before and after each big change
 - [measurements-0.2.0](measurements-0.2.0.md): Every benchmark figure of 0.2.0
 - [measurements-0.4.0](measurements-0.4.0.md): The figures that release 0.4.0 published
+- [jobs-by-paths](jobs-by-paths.md): Which jobs a build runs, and jobs that do not vote
 - [cost-of-0.4.0](cost-of-0.4.0.md): What the fixes of 0.4.0 cost on real processes
 - [known-rows](known-rows.md): What became of the 165 gaps in the records of 0.5.0
 - [restored-promises](restored-promises.md): Promises that the manual of 0.5.0 had lost, and its contradictions

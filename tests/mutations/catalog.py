@@ -12,6 +12,7 @@ from tests.mutations import (
     gates,
     host,
     isolation,
+    job_paths,
     ladders,
     leaders,
     merging,
@@ -54,6 +55,7 @@ MUTATIONS = {
         ladders,
         appeals,
         outages,
+        job_paths,
     )
     for mutation, suites in listed.MUTATIONS.items()
 }

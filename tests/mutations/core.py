@@ -103,7 +103,7 @@ LISTED = {
         ("a verdict needs main read just now", "if not self._main_is_fresh:", "if False:"),
     ],
     "core/pauses.py": [
-        ("enough workers", "workers < self.min_workers", "False"),
+        ("enough workers", "workers < least", "False"),
         ("an admin's pause", '"admin": Stops.ROUTINE_DECISIONS', '"admin": Stops.NOTHING'),
         ("only urgent changes pass a pause", "DECISIONS if urgent else", "DECISIONS if True else"),
         ("the origin answers", '"origin": Stops.DECISIONS', '"origin": Stops.NOTHING'),

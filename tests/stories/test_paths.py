@@ -4,6 +4,7 @@ import pytest
 
 from tests.stories.story import Story
 from tollgate.base.config import Job
+from tollgate.core.scopes import Called
 from tollgate.core.verdicts import controls
 
 
@@ -89,6 +90,42 @@ def test_a_narrower_pass_does_not_carry_a_tree_that_has_failed(begin):
     gate.expect(merged="A", queued="BC")
     gate.play()
     assert gate.world.state.builds[gate.change("B").build].skipped in (DOCS, ())
+
+
+def test_a_narrower_pass_on_the_same_base_carries_no_failure_either(begin):
+    """Two changes ahead may undo each other, so that a later diff is smaller."""
+    gate = begin("wide", jobs=JOBS)
+    edits(gate, "A", "go/a")
+    gate.world.scopes_at_once = False
+    edits(gate, "B", "docs/b")
+    answer_with(gate, "docs")
+    gate.fails("A")
+    gate.passes("AB")
+    gate.expect(queued="AB")
+    gate.world.scopes_at_once = True
+    gate.withdraw("B")
+    gate.play()
+
+
+def test_a_retry_runs_the_jobs_that_have_failed_even_if_its_diff_seems_smaller(begin):
+    gate = begin(jobs=JOBS)
+    edits(gate, "A", "go/a", "docs/a")
+    gate.world.scopes_at_once = False
+    gate.fails("A")
+    while gate.running == ["-A"]:
+        answer_with(gate, "docs")
+        gate.passes("-A")
+    answer_with(gate, "docs")
+    assert gate.run("A").shards == GO + DOCS
+    gate.world.scopes_at_once = True
+    gate.play()
+
+
+def answer_with(gate: Story, *jobs: str) -> None:
+    world = gate.world
+    while world.leader.to_scope:
+        world.gate.scoped(world.now, world.leader.to_scope.pop().build, Called(frozenset(jobs)))
+    gate.settle()
 
 
 def test_controls_and_the_rebuilds_of_a_verdict_run_the_suspects_jobs(begin, policy):

@@ -232,6 +232,8 @@ def _print_decider(build: Mapping[str, Any]) -> None:
     click.echo()
     tree = f", as tree {build['tree']}" if build["tree"] else ""
     say(f"Build {build['id']} decided it, on {prefix(build)}{tree}.")
+    if skipped := build.get("skipped_jobs"):
+        say(f"Its diff did not call for these jobs: {', '.join(skipped)}.")
     if build["conflicts"]:
         print_table([], [("conflict", path) for path in build["conflicts"]])
     if build.get("ci"):

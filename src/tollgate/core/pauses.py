@@ -111,13 +111,13 @@ class Pauses:
         self, workers: int, machines: int, limit: LabelLimit | None = None, least: int | None = None
     ) -> None:
         """`least` takes the place of `min_workers`."""
-        self.workers, self.machines = workers, machines
+        self.workers, self.machines, least = workers, machines, least or self.min_workers
         self.end("counting_workers", "too_few_workers")
         if limit:
             self.workers, workers = limit.builds * self._shards, limit.workers
         if limit and limit.shortage:
             self.begin(Pause("too_few_workers", limit.shortage))
-        elif workers < (least := least or self.min_workers):
+        elif workers < least:
             self.begin(Pause("too_few_workers", f"{workers} live, {least} needed"))
 
     def forge_answered(self, held: Mapping[int, str], outage: str) -> None:

@@ -84,6 +84,7 @@ function describe(build, excused) {
       Branch: build.ci && code(build.ci.branch),
       Checks: build.ci && several(build.ci.checks, Infinity, describeCheck),
       Attempt: build.attempt,
+      "Jobs that its diff did not call for": several(build.skipped_jobs ?? [], MOST_TESTS, code),
       Ran: runTime(build),
       [tests.length > 1 ? "Failing tests" : "Failing test"]: several(tests, MOST_TESTS, code),
       "Why it was built": build.why && linked(build.why),

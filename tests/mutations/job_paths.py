@@ -1,0 +1,45 @@
+"""What keeps a change from landing without a job that its diff calls for."""
+
+from tests.mutations.mutation import Mutation
+
+TREES, STORIES, CLUSTER = (
+    "tests/git/test_touched.py",
+    "tests/stories/test_paths.py",
+    "tests/cluster/test_paths.py",
+)
+
+LISTED = {
+    ("base/job_paths.py", TREES): [
+        (
+            "an unmatched file runs every job",
+            "return matched if matched & self._voting else self._all",
+            "return matched",
+        ),
+        ("only a voting job vouches for a file", "if matched & self._voting else", "if matched else"),
+        ("an edit of the jobs runs them all", "[(jobs_file, self._all)] if jobs_file else ()", "()"),
+        ("an empty diff runs every job", "(marks or self._all) | self._always", "marks | self._always"),
+    ],
+    ("git/touched.py", TREES): [
+        ("a file's old name counts", "for side in (old, new):\n", "for side in (new,):\n"),
+        ("a submodule may hold any file", "if side.mode == SUBMODULE:", "if False:"),
+    ],
+    ("coordinator/merging/job_choice.py", CLUSTER): [
+        ("a change that is undone counts", "await touched.jobs(*pairs)", "await touched.jobs(pairs[0])"),
+    ],
+    ("core/scopes.py", STORIES): [
+        ("a rebuild runs its verdict's jobs", "return appeal.skipped if", "return () if"),
+        (
+            "a retry runs the jobs that have failed",
+            "if (may_fail or other.may_have_failed) and",
+            "if False and",
+        ),
+    ],
+    ("core/state.py", STORIES): [
+        ("a narrower pass carries no failure", " and build.runs_jobs_of(other)", "")
+    ],
+    ("audit/job_paths.py", "tests/audit/test_job_paths.py"): [
+        ("the audit finds a skipped job", '"jobs", not missing,', '"jobs", True,'),
+    ],
+}
+
+MUTATIONS = {Mutation(file, *check): [suite] for (file, suite), checks in LISTED.items() for check in checks}
