@@ -25,6 +25,12 @@ def caught_by(check: str):
     return register
 
 
+def in_a_class(story: Story, cap: int = 1) -> int:
+    change = story.approve()
+    story.last("approved")["approval"]["member"] = {"name": "agents", "owner": "bot", "cap": cap}
+    return change
+
+
 def busy_day(story: Story) -> None:
     a, b, broken, late, urgent = (story.approve() for _ in range(5))
     first = story.build(a)
@@ -62,6 +68,8 @@ def busy_day(story: Story) -> None:
 def test_an_honest_day_passes_every_check(tmp_path, method):
     story = Story(tmp_path, method)
     busy_day(story)
+    story.record("withdrawn", change=in_a_class(story), note="")
+    story.merge(in_a_class(story))
     Ladder(story).tell()
     EarlyVerdict(story).tell()
     Appeal(story).tell()
@@ -790,6 +798,16 @@ def gives_another_ending_than_the_origin_has(story):
 def recovers_an_ending_without_a_restore(story):
     told = {"id": (a := story.approve()), "commit": story.commits[a], "state": "failed"}
     story.record("recovered", change=a, ending={"change": told})
+
+
+@caught_by("cap")
+def queues_more_than_a_class_may_have(story):
+    in_a_class(story), in_a_class(story)
+
+
+@caught_by("cap")
+def frees_an_ordinary_change_from_its_cap(story):
+    in_a_class(story, cap=0)
 
 
 @caught_by("short-rule")

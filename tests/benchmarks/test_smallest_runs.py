@@ -286,6 +286,15 @@ def test_failover():
     assert json.loads(last)["first_merge"] > 0
 
 
+def test_classes():
+    sizes = ("--hours=0.1", "--agents=100", "--cap=5", "--processes=1")
+    assert json.loads(run("classes", *sizes))["people_unfinished"] == 0
+
+
+def test_refusals():
+    assert json.loads(run("benchmarks.refusals", "--connections=2", "--approvals=2"))["median_ack_ms"] > 0
+
+
 def test_fleet():
     sizes = ("--machines=2", "--count=5", "--cells=1", "--seconds=0.1")
     assert json.loads(run("fleet", "idle", *sizes, SETTLE_SECONDS=0))["nodes"] == 10

@@ -150,7 +150,13 @@ class Queue:
         self.all[id - 1] = replace(self.all[id - 1], **details)
 
     async def approve_pull_request(self, request, by, pull, needs, within, asked_at):
-        return self.add(request, pull, approved_by=by, asked_at=asked_at)
+        return self.add(request, pull.number, approved_by=by, asked_at=asked_at)
+
+    def pulls_due(self):
+        return []
+
+    def stop_waiting(self, number):
+        pass
 
     async def withdraw(self, id, note):
         self.amend(id, state="withdrawn", note=note, ended_at=self._world.now)
@@ -258,7 +264,7 @@ class World:
 
     def approve_by_token(self, proposal, *, is_admin=False):
         request = ApprovalRequest(commit=proposal.head, key=str(next(self.ids)))
-        pull = None if is_admin else self.runner.run(self._bridge._entry.vet(proposal.head)).pull
+        pull = None if is_admin else self.runner.run(self._bridge._entry.vet(proposal.head)).pull.number
         change = self.queue.add(request, pull, asked_at=self.now)
         self.tick()
         return change

@@ -3,6 +3,7 @@
 from tests.mutations import (
     appeals,
     checkout,
+    classes,
     coordinator,
     core,
     early_verdicts,
@@ -46,6 +47,7 @@ MUTATIONS = {
         existing_ci,
         partners,
         people,
+        classes,
         tools,
         verdicts,
         merging,

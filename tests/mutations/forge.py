@@ -22,8 +22,8 @@ LISTED = (
     (
         "coordinator/service/approvals.py",
         "a token's approval is vetted",
-        "pull, beneath = await self.bridge.vet(request)",
-        "beneath = ()",
+        "read, beneath = await self.bridge.vet(request)\n                pull, needs = read.number,",
+        "beneath = ()\n                pull, needs = pull,",
         f"{APPROVERS}::test_a_token_lands_a_pull_request_only_once_its_rules_are_met[github]",
     ),
     (

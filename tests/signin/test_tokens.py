@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from yarl import URL
 
 from tollgate.api.schemas import SessionRequest, SignInRequest
-from tollgate.base.config import Config, Job, Oidc, Repo, Security
+from tollgate.base.config import ChangeClass, Config, Job, Oidc, Repo, Security
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.http.routes import READ
 from tollgate.coordinator.signin import provider
@@ -69,10 +69,12 @@ async def idp(tmp_path, monkeypatch):
     await store.close()
 
 
-def coordinator(idp, **settings):
+def coordinator(idp, classes=(), **settings):
     oidc = replace(Oidc(issuer=idp.url, client_id="gate", approvers=("devs",), admins=("ops",)), **settings)
     security = Security(tokens_dir=str(idp.folder))
-    config = Config(repo=Repo(url="origin"), jobs=(Job(command="true"),), security=security, oidc=oidc)
+    config = Config(
+        repo=Repo(url="origin"), jobs=(Job(command="true"),), security=security, oidc=oidc, classes=classes
+    )
     return People(config, oidc, Tokens(idp.folder), idp.store)
 
 
@@ -231,3 +233,11 @@ async def test_a_malformed_list_of_left_out_claims_is_a_plain_refusal(idp):
 async def test_an_address_with_a_lookalike_letter_is_not_anothers(idp):
     token = id_token(idp, email="\N{KELVIN SIGN}im@example.com")
     assert "kim@example.com" not in (await identify(coordinator(idp), token, *READ)).known_as
+
+
+async def test_a_session_keeps_the_groups_that_a_class_names_and_they_give_no_right(idp):
+    people = coordinator(idp, (ChangeClass(name="agents", max_queued=1, approvers=("bots",)),))
+    session = await sign_in(idp, people, groups=["devs", "Bots", "chess"])
+    assert (await identify(people, session.token, "approver")).groups == {"devs", "Bots"}
+    with pytest.raises(Forbidden):
+        await sign_in(idp, people, groups=["bots"])

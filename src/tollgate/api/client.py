@@ -12,7 +12,7 @@ import aiohttp
 import msgspec
 
 from tollgate.api.headers import BEHIND_A_PUSH, SEEN_HEADER
-from tollgate.base.errors import TollgateError, Unavailable, Undated
+from tollgate.base.errors import ClassFull, TollgateError, Unavailable, Undated
 from tollgate.runtime.net import client_session
 
 # A request that is this late makes us ask whether its coordinator is alive at all.
@@ -55,7 +55,14 @@ class Reply(NamedTuple):
         return self.json()
 
     @property
+    def is_held(self) -> bool:
+        """Its class has no place for it. It is for the caller to say whether to wait."""
+        return self.status == ClassFull.status and self.is_gates_error and "class" in self.json()
+
+    @property
     def definite(self) -> bool:
+        if self.is_held:
+            return True
         return self.status not in (0, 408, 429, 502, 503, 504) and (self.status < 500 or self.is_gates_error)
 
     @property

@@ -37,6 +37,8 @@ Direction = Literal["growing", "steady", "shrinking"]
 SIGN_IN_PATH = "/sign-in"
 # The notice whose end `tollgate up` waits for.
 READING_FORGE = "the leader is reading the pull requests"
+# In place of a name, for the changes that no class matches.
+NO_CLASS = "(no class)"
 
 
 class Request(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -224,6 +226,8 @@ class ChangeView(Struct, kw_only=True):
     # When it was asked for, by the clock of that pull request's forge.
     asked_at: float | None = None
     approved_by: str = ""
+    # The first of `[[classes]]` that matched it, when it was acknowledged.
+    class_name: str | None = field(default=None, name="class")
     promoted_by: str = ""
     withdrawn_by: str = ""
     # The rest is for a queued change. The front of the queue is position 1.
@@ -370,7 +374,7 @@ class WorkerTime(Struct, kw_only=True):
 
 
 class Usage(Struct, kw_only=True):
-    # A project, or a day in UTC.
+    # A project, a class, or a day in UTC.
     name: str
     merged: int
     failed: int
@@ -403,6 +407,8 @@ class Report(Struct, kw_only=True):
     # Most worker time first.
     projects: list[Usage]
     more_projects: int
+    # Likewise. Empty if no change of this time had a class.
+    classes: list[Usage] = []
     unindexed: int
 
 
@@ -479,6 +485,20 @@ class WebhookView(Struct):
     failing_since: float | None
 
 
+class ClassView(Struct, kw_only=True):
+    name: str
+    # Null for the changes of no class, or of one that is no longer configured.
+    max_queued: int | None
+    queued: int = 0
+    # Commits that were refused for the cap and still wait their turn, and the longest that one has waited.
+    held: int = 0
+    longest_held_seconds: float = 0.0
+    # Of its queued changes: the longest wait so far, the workers that they have now, and their worker time.
+    longest_wait_seconds: float = 0.0
+    workers_busy: int = 0
+    worker_seconds: float = 0.0
+
+
 class Status(Struct, kw_only=True):
     """Without a leader, `paused` says why, and the figures are zero."""
 
@@ -516,6 +536,7 @@ class Status(Struct, kw_only=True):
     notices: list[str] = []
     # In the configuration's order.
     webhooks: list[WebhookView] = []
+    classes: list[ClassView] = []
     # While another gate holds the branch, this one does nothing, and this says so.
     other_gate: str | None = None
     # It is a live gate's backup in a dry run, which only answers questions and has no workers.

@@ -1,5 +1,6 @@
 """The whole audit."""
 
+from tollgate.audit.caps import check_caps
 from tollgate.audit.ci_checks import check_ci
 from tollgate.audit.evidence import Evidence
 from tollgate.audit.findings import Findings
@@ -22,4 +23,5 @@ def audit(evidence: Evidence) -> tuple[History, Findings]:
     check_clients(evidence.clients, history, findings)
     check_workers(evidence.ran, evidence.gate, history, findings)
     check_ci(evidence.events, history, findings)
+    check_caps(evidence.events, history, findings)
     return history, findings

@@ -29,6 +29,7 @@ CHECKS = {
     "acknowledged": 2,
     "answers": 2,
     "returned": 2,
+    "cap": 2,
     "failed": 3,
     "prefix": 3,
     "conflict": 3,

@@ -384,6 +384,25 @@ class GitHub(ForgeSettings, frozen=True, kw_only=True):
     sync_seconds: Seconds = 15.0
 
 
+Listed = Annotated[tuple[Annotated[str, form(r"^\S", "a name")], ...], Meta(min_length=1)]
+
+
+class ChangeClass(Section, frozen=True, kw_only=True):
+    """Caps how many of the changes that it matches are queued at once. One match in any list is enough."""
+
+    name: Name
+    max_queued: Count
+    # The names of tokens or people, groups of the sign-in provider, or logins on the forge.
+    approvers: Listed | None = None
+    # Of a pull request.
+    authors: Listed | None = None
+    labels: Listed | None = None
+
+    @property
+    def matches_all(self) -> bool:
+        return not (self.approvers or self.authors or self.labels)
+
+
 class OtherGate(Section, frozen=True, kw_only=True):
     """One more branch, on the same nodes and workers. What it leaves out is as for the default gate."""
 
@@ -402,6 +421,7 @@ class OtherGate(Section, frozen=True, kw_only=True):
     ci: Ci | None = None
     checkout: Checkout | None = None
     queue: Queue | None = None
+    classes: tuple[ChangeClass, ...] = ()
     gitea: Gitea | None = None
     github: GitHub | None = None
     # Its repository is on no forge, so the `approver` token may queue any commit.
@@ -462,6 +482,7 @@ class Config(Section, frozen=True, kw_only=True):
     github: GitHub | None = None
     oidc: Oidc | None = None
     webhooks: tuple[Webhook, ...] = ()
+    classes: tuple[ChangeClass, ...] = ()
     gates: tuple[OtherGate, ...] = ()
 
     def __post_init__(self) -> None:
@@ -484,6 +505,10 @@ class Config(Section, frozen=True, kw_only=True):
             )
         if len({(hook.url, hook.format) for hook in self.webhooks}) < len(self.webhooks):
             raise ValueError("two webhooks have the same url: keep one, with the events of both")
+        if len({each.name for each in self.classes}) < len(self.classes):
+            raise ValueError("two classes have the same name")
+        if wide := next((each for each in self.classes[:-1] if each.matches_all), None):
+            raise ValueError(f"class {wide.name} has no list, so it matches every change: put it last")
         if self.gitea and self.github:
             raise ValueError("a gate has one forge: keep [gitea] or [github]")
         if self.github and not self.repo.pushes_per_minute:
@@ -506,6 +531,13 @@ class Config(Section, frozen=True, kw_only=True):
                 self.for_gate(gate.name)
             except ValueError as error:
                 raise ValueError(f"gate {gate.name}: {error}") from None
+        on_a_forge = {each for gate in self.every_gate if gate.forge for each in gate.classes}
+        for each in (each for gate in self.every_gate for each in gate.classes):
+            if (each.authors or each.labels) and each not in on_a_forge:
+                raise ValueError(
+                    f"the authors and labels of class {each.name} are those of pull requests, so they need"
+                    " [gitea] or [github]: match a token or a person by `approvers`"
+                )
 
     def for_gate(self, name: str) -> "Config":
         """What one gate runs on.
@@ -542,6 +574,7 @@ class Config(Section, frozen=True, kw_only=True):
             cells={node: url + path for node, url in self.cluster.cells.items()},
         )
         tenant = self._tenant(self._repository_of(gate))
+        tables["class_approvers"] = self.class_approvers
         return _OneOfSeveral(**tables, gate=name, tenant=tenant, default_branch=self.repo.branch)
 
     def _may_read(self, gate: OtherGate) -> tuple[str, ...]:
@@ -590,6 +623,12 @@ class Config(Section, frozen=True, kw_only=True):
     @property
     def gate_names(self) -> list[str]:
         return [self.gate, *(gate.name for gate in self.gates)]
+
+    @property
+    def class_approvers(self) -> tuple[str, ...]:
+        """Those of every gate, since one sign-in serves them all."""
+        classes = (*self.classes, *(each for gate in self.gates for each in gate.classes))
+        return tuple(sorted({name for each in classes for name in each.approvers or ()}))
 
     @property
     def origins(self) -> set[str]:
@@ -712,6 +751,7 @@ class Config(Section, frozen=True, kw_only=True):
 class _OneOfSeveral(Config, frozen=True, kw_only=True):
     gate: str
     tenant: Tenant
+    class_approvers: tuple[str, ...]
     default_branch: str
 
 

@@ -43,6 +43,17 @@ class Overloaded(Unavailable):
     retry_seconds = 5
 
 
+class ClassFull(TollgateError):
+    """The change's class has no place for it now. It is not acknowledged, and may be sent again."""
+
+    status = 429
+
+    def __init__(self, why: str, name: str, cap: int, retry_seconds: int) -> None:
+        super().__init__(f"{why}: it is not queued, so send it again in {retry_seconds} s to keep its turn")
+        self.why, self.name, self.cap, self.retry_seconds = why, name, cap, retry_seconds
+        self.facts = {"class": name, "max_queued": cap, "why": why}
+
+
 class Undated(TollgateError):
     """The request would undo an order, and does not show that it came after that."""
 

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import math
 import os
+import random
 import re
 import subprocess
 import time
@@ -43,6 +44,8 @@ async def approve(
 
     With --wait, a failure that is not yet confirmed is printed at once. The command then waits for its proof,
     and if that overturns it, for the change that the gate queues in its place.
+
+    If its class is full, it is not queued and the command fails. With --wait, it waits its turn.
     """
     commit, ref = resolve(rev)
     key = uuid.uuid4().hex if key is None else key
@@ -51,7 +54,9 @@ async def approve(
     deadline = time.monotonic() + limit
     async with gate.client(patience=limit if wait else 30) as client:
         try:
-            change = await _send(client, body | {"commit": commit, "key": key})
+            change = await _send(
+                client, "/v1/changes", body | {"commit": commit, "key": key}, deadline if wait else None
+            )
         except Unavailable as error:
             raise type(error)(f"{error}. It may have been queued: try again with --key {key}") from None
     if not gate.as_json:
@@ -82,7 +87,7 @@ async def retry(gate: Gate, changes: tuple[int, ...], alone: bool, wait: bool) -
     """
     async with gate.client(patience=math.inf if wait else 120) as client:
         request = {"changes": changes, "key": uuid.uuid4().hex, "alone": alone, "replace_queued": True}
-        reply = await client.call("POST", "/v1/retries", request)
+        reply = await _send(client, "/v1/retries", request, math.inf if wait else None)
     made = reply["changes"]
     for change in () if gate.as_json else made:
         say(f"Approved {change['commit'][:12]} again as change {change['id']}: {change['title']}")
@@ -175,7 +180,8 @@ def resolve(rev: str) -> tuple[str, str | None]:
     return found.stdout.strip(), ref
 
 
-async def _send(client: Client, approval: dict[str, Any]) -> Any:
+async def _send(client: Client, path: str, body: dict[str, Any], deadline: float | None) -> Any:
+    """With a deadline, it waits until then for a place in its class."""
     with contextlib.ExitStack() as stack:
         # Only a retry shows progress: the spinner's import would slow every approval.
         reporter = functools.cache(lambda: stack.enter_context(progress()))
@@ -184,7 +190,22 @@ async def _send(client: Client, approval: dict[str, Any]) -> Any:
             if not reply.definite:
                 reporter()("No answer from the gate yet: trying again")
 
-        return (await client.request("POST", "/v1/changes", approval, on_attempt=note)).result()
+        while (reply := await client.request("POST", path, body, on_attempt=note)).is_held:
+            if deadline is None or time.monotonic() >= deadline:
+                raise TollgateError(_not_queued(reply.json(), has_waited=deadline is not None))
+            reporter()(f"Waiting its turn: {reply.json()['why']}")
+            # Those that were refused together must not come back together.
+            await asyncio.sleep(min(reply.rest_seconds * random.uniform(1, 1.5), deadline - time.monotonic()))
+        return reply.result()
+
+
+def _not_queued(refusal: dict[str, Any], *, has_waited: bool) -> str:
+    if "held" not in refusal:
+        remedy = "Its turn did not come in time" if has_waited else "Add --wait to wait its turn"
+        return f"not queued: {refusal['why']}. {remedy}"
+    queued, held = (" ".join(map(str, refusal[name])) for name in ("queued", "held"))
+    so_far = f" These new changes are queued: {queued}." if queued else ""
+    return f"{refusal['why']}.{so_far} For the rest to wait their turn, retry with: --wait {held}"
 
 
 async def _verdict(gate: Gate, change: dict[str, Any], deadline: float) -> dict[str, Any]:

@@ -110,6 +110,9 @@ async def report(gate: Gate, days: int, limit: int) -> None:
     heads = ["merged", "failed", "median wait", "slowest 1%", "worker time", *uses]
     print_table(["day (UTC)", *heads], [_usage_row(day, uses) for day in (*found["days"], found["total"])])
     click.echo()
+    if classes := found.get("classes"):
+        print_table(["class", *heads], [_usage_row(each, uses) for each in classes])
+        click.echo()
     print_table(["project", *heads], [_usage_row(project, uses) for project in found["projects"]])
     if more := found["more_projects"]:
         say(f"... and {more:,} more: see --limit.")

@@ -65,6 +65,10 @@ async def status(gate: Gate, author: str | None, limit: int, ended: bool) -> Non
         _print_gates(summary["gates"])
         click.echo(f"\nGate {gate.name}:")
     _print_summary(summary)
+    if classes := summary.get("classes"):
+        click.echo()
+        heads = ["class", "queued", "longest wait", "held", "longest held", "workers", "worker time"]
+        print_table(heads, map(_class_row, classes))
     if not (changes := page["changes"]):
         return
     click.echo()
@@ -166,6 +170,15 @@ def _print_summary(summary: Mapping[str, Any]) -> None:
     print_table([], rows + [("notice", notice) for notice in summary["notices"]])
 
 
+def _class_row(view: Mapping[str, Any]) -> list[object]:
+    queued = f"{view['queued']:,}" + (f" of {view['max_queued']:,}" if view["max_queued"] else "")
+    wait, held, work = (
+        duration(view[name] or None)
+        for name in ("longest_wait_seconds", "longest_held_seconds", "worker_seconds")
+    )
+    return [view["name"], queued, wait, f"{view['held']:,}", held, f"{view['workers_busy']:,}", work]
+
+
 def _pause_row(pause: Mapping[str, Any]) -> tuple[str, str]:
     by = f" (by {pause['by']})" if pause["by"] else ""
     return f"pause {pause['id']}", ", ".join(filter(None, [f"{pause['reason']}{by}", pause_times(pause)]))
@@ -212,6 +225,7 @@ def _facts(change: Mapping[str, Any]) -> dict[str, object]:
         "urgent": change["urgent"] and "yes",
         "approved": local_time(change["approved_at"]),
         "approved by": change["approved_by"],
+        "class": change.get("class"),
         "promoted by": change["promoted_by"],
         "waited": _waited(change),
         "expected": expected(change),

@@ -22,15 +22,18 @@ seed_option = click.option("--seed", default=1, help="The seed of a named worklo
 @seed_option
 @click.option("--squash", is_flag=True, help="Land squashed commits, so that no pass carries another change.")
 @declared_option
+@click.option("--max-queued", type=click.IntRange(min=1), help="Cap each token that the workload names.")
 @click.option("--json", "as_json", is_flag=True, help="Print the figures as one JSON object.")
-def sim(source: str, policy: str, seed: int, squash: bool, declared: bool, as_json: bool) -> None:
+def sim(
+    source: str, policy: str, seed: int, squash: bool, declared: bool, max_queued: int | None, as_json: bool
+) -> None:
     """Play WORKLOAD, a file or a name from `tollgate workload`, on the real core in virtual time.
 
     Exits 1 if a promise was broken, a worker leaked or an approval never ended.
     """
     workload = load_workload(source, seed)
     queue = Queue(policy=policy)  # type: ignore[arg-type]
-    config = sim_config(workload, queue, squash=squash, runs_all_tests=declared)
+    config = sim_config(workload, queue, squash=squash, runs_all_tests=declared, max_queued=max_queued)
     simulation = Simulation(workload, config)
     report = simulation.run()
     for violation in simulation.violations:

@@ -243,6 +243,7 @@ def _approve(state: State, record: r.Approved) -> None:
     state.trend.add_approval(at, _queue_length(state))
     state.keys[change.key] = change.id
     state.indexes.add_names(change)
+    state.indexes.count_member(change, 1)
     state.next_change = max(state.next_change, change.id + 1)
     _cover(state, change)
     note_needs(state, change)
@@ -362,6 +363,7 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     change.state, change.ended_at, change.next_change = ending, at, state.next_change
     state.indexes.add_ended(change)
     state.indexes.remove_names(change)
+    state.indexes.count_member(change, -1)
     if ending == "withdrawn":
         left = state.passes_left_by(_on_sound_prefixes(state, change))
         change.owed = max(left, *change.owed_by_tree.values(), NOTHING_OWED, key=lambda each: each.passes)

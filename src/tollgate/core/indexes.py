@@ -42,6 +42,12 @@ class Indexes:
         self.pending_appeals: dict[int, None] = {}
         # Those whose appeal has opened, moved on or closed since the gate last looked.
         self.stirred_appeals: set[int] = set()
+        # How many changes of each class are queued.
+        self.in_class = Counter[str]()
+
+    def count_member(self, change: Change, step: int) -> None:
+        if change.member:
+            self.in_class[change.member.name] += step
 
     def add_names(self, change: Change) -> None:
         for name in names_of(change):

@@ -68,6 +68,8 @@ Outcome = Literal["passed", "failed", "timeout"]
 MAX_SYMPTOMS = 20
 # The most tests that a job is asked for by name.
 MAX_NAMED_TESTS = 10
+# The reverts of a change are found by their keys.
+REVERT_KEY_PREFIX = "tollgate-revert-"
 # In place of a failed test's name.
 HUNG = "(a timeout)"
 # The priority of what the whole queue waits for.
@@ -91,6 +93,16 @@ class Pause(Struct, frozen=True, omit_defaults=True, gc=False):
     until: float | None = None
     # Of an admin's request.
     key: str = ""
+
+
+class Membership(Struct, frozen=True, omit_defaults=True, gc=False):
+    """The class that an approval was found to be in. It never changes."""
+
+    name: str
+    # Whose turns it takes: its pull request's author, or else its approver.
+    owner: str
+    # The cap that it was admitted under. 0 for a revert or a change that returns, which are never held.
+    cap: int = 0
 
 
 class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
@@ -126,6 +138,7 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     has_returned_before: bool = False
     # For the failures of this commit's earlier approvals.
     inherited: PassesOwed = NOTHING_OWED
+    member: Membership | None = None
 
 
 class Change(Approval, kw_only=True):

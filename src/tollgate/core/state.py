@@ -178,6 +178,7 @@ class State(Struct, kw_only=True, dict=True):
                 indexes.add_ended(change)
             else:
                 indexes.add_names(change)
+                indexes.count_member(change, 1)
         indexes.unbuilt.update(self.attempts.keys() - indexes.trees)
         for id, appeal in self.appeals.items():
             indexes.add_appeal(self.changes[id], appeal)

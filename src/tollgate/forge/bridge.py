@@ -19,7 +19,7 @@ from tollgate.forge.claims import AT_ONCE, Claims
 from tollgate.forge.clearance import Clearance
 from tollgate.forge.eligibility import Eligibility
 from tollgate.forge.entry import Entry
-from tollgate.forge.interface import Commits, CopyLfs, Deferred, ForgeError, GateService, Vetted
+from tollgate.forge.interface import Commits, CopyLfs, Deferred, ForgeError, GateService, Pull, Vetted
 from tollgate.forge.memory import Memory, Rows
 from tollgate.forge.messages import Messages
 from tollgate.forge.reconciler import Reconciler
@@ -192,6 +192,9 @@ class Bridge:
                 break
         return await self._entry.vet(request.commit)
 
+    async def read(self, number: int) -> Pull:
+        return await self._forge.pull(number)
+
     async def require_not_taken_off(self, commits: Iterable[str], approved_at: float) -> None:
         """For a retry. Only the forge's log shows what came and went between two readings of main."""
         since = int(self._forge.clock.earliest(approved_at))
@@ -310,6 +313,7 @@ class Bridge:
         return TICK_SECONDS
 
     async def _tick(self) -> float:
+        self._add(self._news, self._service.pulls_due())
         queue = await self._ticker.read_queue()
         self._add(self._news, (each for each in self._ticker.news(queue) if each not in self._failed))
         if not self._silent:

@@ -84,7 +84,7 @@ class Entry:
                 obstacle = judged.ruling.blocker or self._terms.lacks_merger(judged)
                 beneath = Beneath(obstacle=obstacle) if obstacle else await self.check(judged)
                 if not beneath.obstacle:
-                    return Vetted(pull.number, beneath.needs)
+                    return Vetted(pull, beneath.needs)
                 why = f"pull request #{pull.number} may not merge yet, as {beneath.obstacle}"
         raise Conflict(
             f"{commit[:12]} can't be approved: {why}. Only an admin may approve past the forge's rules"

@@ -108,6 +108,7 @@ class Pull(Struct, frozen=True, kw_only=True):
     state: Literal["open", "closed", "merged"]
     title: str = ""
     author: str = ""
+    labels: tuple[str, ...] = ()
     branch: str = ""
     target: str = ""
     head: str = ""
@@ -191,7 +192,7 @@ class Hint(NamedTuple):
 
 
 class Vetted(NamedTuple):
-    pull: int
+    pull: Pull
     # The changes that must land first.
     needs: tuple[int, ...]
 
@@ -362,12 +363,17 @@ class GateService(Protocol):
         self,
         request: ApprovalRequest,
         by: str,
-        pull: int,
+        pull: Pull,
         needs: Sequence[int],
         within: Set[str],
         asked_at: float | None = None,
         /,
     ) -> ChangeView: ...
+
+    def pulls_due(self) -> list[int]:
+        """Those that wait for a place in their class, and whose turn it is."""
+
+    def stop_waiting(self, number: int, /) -> None: ...
 
     def hold(self, changes: Mapping[int, str], outage: str, /) -> None: ...
 

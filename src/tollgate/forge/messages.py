@@ -100,6 +100,11 @@ def is_barred_layer(change: ChangeView) -> bool:
     return change.reason == "parent" and bool(change.no_return)
 
 
+def waits_its_turn(name: str, cap: int) -> str:
+    """It names no position, so a long line costs the forge no writes as it moves."""
+    return f"it waits its turn, since class {name} may have only {cap:,} queued at once"
+
+
 class Messages:
     def __init__(self, dashboard_url: str, settings: ForgeSettings, gate: str | None = None) -> None:
         self._dashboard, self._gate = dashboard_url.rstrip("/"), gate_flag(gate)

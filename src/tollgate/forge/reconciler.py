@@ -11,12 +11,12 @@ from dataclasses import dataclass, field, replace
 from weakref import WeakValueDictionary
 
 from tollgate.api.schemas import ApprovalRequest, ChangeView
-from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
+from tollgate.base.errors import ClassFull, Conflict, NotFound, TollgateError, Unavailable
 from tollgate.forge.eligibility import Eligibility
 from tollgate.forge.entry import Entry
 from tollgate.forge.interface import Commits, Deferred, Event, Forge, GateService, Judged, Pull, Ruling
 from tollgate.forge.look import Look
-from tollgate.forge.messages import Messages
+from tollgate.forge.messages import Messages, waits_its_turn
 from tollgate.forge.report import CloseIssues, Comment, MarkMerged, Report, SetStatus, Write
 from tollgate.forge.request_log import RequestLog
 from tollgate.forge.returns import why_taken_back
@@ -43,9 +43,20 @@ class Reconciler:
     _held: dict[int, int]
     # By commit. A twin's approval that was on its way must not follow the other's ending.
     _queuing: WeakValueDictionary[str, asyncio.Lock] = field(default_factory=WeakValueDictionary)
+    # Those whose class had no place for them, in the look that is under way.
+    _in_line: set[int] = field(default_factory=set)
 
     async def reconcile(self, number: int) -> bool:
         """False if it waits for something that may change without a word from the forge."""
+        try:
+            return await self._reconcile(number)
+        finally:
+            # No place is kept for one that something else now stops, or that can't be read.
+            if number not in self._in_line:
+                self._service.stop_waiting(number)
+            self._in_line.discard(number)
+
+    async def _reconcile(self, number: int) -> bool:
         async with self._watched.lock(number):
             pull = await self._forge.pull(number)
             speakers, watched = self._terms.timeline(pull).speakers, self._watched.by(number)
@@ -75,7 +86,9 @@ class Reconciler:
                 (self._watched.add if change.state == "queued" else self._watched.discard)(change.id, number)
             if told and pull.state != "open":
                 self._watched.latest.pop(number, None)
-            return all(settled) and told and bool(look.carrier or not look.obstacle)
+            return (
+                all(settled) and told and bool(look.carrier or not look.obstacle or number in self._in_line)
+            )
 
     async def call_off_return(self, change: ChangeView) -> ChangeView | None:
         """None unless that ended change might return. Else the last change in its place, or itself.
@@ -172,7 +185,7 @@ class Reconciler:
             return Beneath(obstacle=BEFORE_A_RESTORE)
         key, title = self._terms.key(pull, signal.event), f"{pull.title} (#{pull.number})"
         request = ApprovalRequest(commit=pull.head, key=key, author=pull.author, title=title, ref=pull.branch)
-        return await self._approve(request, signal.event.by, pull.number, beneath)
+        return await self._approve(request, signal.event.by, pull, beneath)
 
     async def _renew_token_approval(self, look: Look) -> Beneath:
         """For one that left the queue only for a pending check, and has no request on the forge to renew."""
@@ -195,20 +208,23 @@ class Reconciler:
             ref=left.ref,
             after=left.after,
         )
-        return await self._approve(request, left.approved_by, pull.number, beneath, terms.asked_at(left))
+        return await self._approve(request, left.approved_by, pull, beneath, terms.asked_at(left))
 
     async def _approve(
-        self, request: ApprovalRequest, by: str, number: int, beneath: Beneath, asked_at: float | None = None
+        self, request: ApprovalRequest, by: str, pull: Pull, beneath: Beneath, asked_at: float | None = None
     ) -> Beneath:
         try:
             change = await self._service.approve_pull_request(
-                request, by, number, beneath.needs, set(beneath.covers), asked_at
+                request, by, pull, beneath.needs, set(beneath.covers), asked_at
             )
         except Unavailable:
             raise
+        except ClassFull as full:
+            self._in_line.add(pull.number)
+            return Beneath(obstacle=waits_its_turn(full.name, full.cap))
         except TollgateError as refusal:
             return Beneath(obstacle=str(refusal))
-        self._watched.add(change.id, number)
+        self._watched.add(change.id, pull.number)
         return beneath
 
     def _may_have_been_void(self, request: Event, latest: ChangeView | None) -> bool:

@@ -19,7 +19,7 @@ from aiohttp.typedefs import Handler
 from yarl import URL
 
 from tollgate.base.config import Security
-from tollgate.base.errors import Overloaded, TollgateError
+from tollgate.base.errors import ClassFull, Overloaded, TollgateError
 from tollgate.base.gates import DEFAULT_GATE
 from tollgate.runtime.unsent import limit_unsent_replies
 
@@ -203,7 +203,7 @@ async def json_errors(request: web.Request, handler: Handler) -> web.StreamRespo
         return await handler(request)
     except TollgateError as error:
         response = json_response({"error": str(error), **error.facts}, error.status)
-        if isinstance(error, Overloaded):
+        if isinstance(error, Overloaded | ClassFull):
             response.headers[hdrs.RETRY_AFTER] = str(error.retry_seconds)
         return response
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, web.RequestPayloadError) as error:

@@ -33,6 +33,8 @@ class Caller(NamedTuple):
     known_as: frozenset[str] = frozenset()
     # The request came by HTTP without `Tollgate-Seen`, so it may be of any age.
     is_undated: bool = False
+    # For a person who signed in: those of their groups that the configuration names.
+    groups: frozenset[str] = frozenset()
 
 
 def create_tokens(folder: Path, *, with_ci: bool = False) -> None:

@@ -11,6 +11,7 @@ import msgspec
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict, Overloaded, TollgateError, Unavailable, Undated
 from tollgate.coordinator.approvals.applicants import Applicant, Line, Moment
+from tollgate.coordinator.approvals.places import Batch, Places
 from tollgate.coordinator.approvals.signatures import SignatureRule
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
@@ -18,8 +19,9 @@ from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.appeals.returns import in_place_of, require_returnable, return_key
+from tollgate.core.classes.membership import never_held
 from tollgate.core.limits import MOST_KEYS
-from tollgate.core.model import Approval, Change
+from tollgate.core.model import Approval, Change, Membership
 from tollgate.core.pause_wording import pause_in_words
 from tollgate.core.pauses import MAIN_IN_DOUBT
 from tollgate.core.requests import Requests, needs_of, queued_as, require_after, same_approval
@@ -54,7 +56,9 @@ class Admission:
         pins: QueuePins,
         lander: Lander,
         signatures: SignatureRule,
+        places: Places,
     ) -> None:
+        self.places = places
         self._engine, self._state = engine, engine.state
         self._archive, self._mirror, self._assembler = archive, mirror, assembler
         self._pins, self._lander, self._signatures = pins, lander, signatures
@@ -82,6 +86,7 @@ class Admission:
         within: Set[str] | None = None,
         is_undated: bool = False,
         replaces: Change | None = None,
+        member: Membership | None = None,
     ) -> tuple[Change, bool]:
         """The answer is no acknowledgement until the engine has stored it.
 
@@ -91,12 +96,14 @@ class Admission:
         if len(self._unanswered) >= MOST_WAITING:
             raise Overloaded(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
         applicant = Applicant(request, by, pull, needs, asked_at, within, self._now(), is_undated, replaces)
-        self._unanswered.add(applicant)
-        self._to_fetch.join([applicant])
-        try:
-            answer = await applicant.answer
-        finally:
-            self._unanswered.discard(applicant)
+        applicant.member = replaces.member and never_held(replaces.member) if replaces else member
+        async with self.places.entering(applicant):
+            self._unanswered.add(applicant)
+            self._to_fetch.join([applicant])
+            try:
+                answer = await applicant.answer
+            finally:
+                self._unanswered.discard(applicant)
         await thin_out()
         return answer
 
@@ -109,7 +116,11 @@ class Admission:
     async def run(self) -> None:
         try:
             await race(
-                self._keep_fetching(), self._keep_inspecting(), self._keep_admitting(), self._aside.run()
+                self._keep_fetching(),
+                self._keep_inspecting(),
+                self._keep_admitting(),
+                self._aside.run(),
+                self.places.run(),
             )
         finally:
             for applicant in self._unanswered:
@@ -289,7 +300,7 @@ class Admission:
         await self._note_withdrawals(unanswered)
         accepted: list[tuple[Applicant, Approval]] = []
         keys = set(repeats)
-        commits, covered = set[str](), 0
+        commits, covered, members = set[str](), 0, Batch()
         for applicant, result in zip(unanswered, results, strict=True):
             key = applicant.request.key
             if key in keys or key in self._state.keys or applicant.request.commit in commits:
@@ -309,6 +320,9 @@ class Admission:
             elif not applicant.answer.done():
                 if covered >= BATCH_COMMITS or len(accepted) >= room:
                     break
+                if full := self.places.claim(applicant, result.covers, members):
+                    applicant.refuse(full)
+                    continue
                 covered += len(result.covers)
                 keys.add(key)
                 commits.update(result.covers)
@@ -403,6 +417,7 @@ class Admission:
             covers=found.covers,
             paths=found.survey.paths or applicant.paths or (),
             needs=(*unmet, *lost),
+            member=applicant.member,
         )
         return in_place_of(applicant.replaces, approval) if applicant.replaces else approval
 
@@ -456,6 +471,7 @@ class Admission:
             covers = tuple(commit for commit in approval.covers if commit not in landed)
             current = msgspec.structs.replace(approval, covers=covers, needs=unmet)
             change = self._engine.request(Requests.approve, current, None, at)
+            self.places.note_queued(change)
             applicant.accept(change, created=True)
 
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import TollgateError
-from tollgate.core.model import Change
+from tollgate.core.model import Change, Membership
 from tollgate.git.mirror.inspection import Inspected
 
 # A batch costs the host about the same whatever its size: up to a second, for a walk of the whole tree.
@@ -38,6 +38,7 @@ class Applicant:
     is_undated: bool
     # The failed change in whose place the gate queues it.
     replaces: Change | None
+    member: Membership | None = None
     # The change, and whether this request made it.
     answer: asyncio.Future[tuple[Change, bool]] = field(default_factory=asyncio.Future)
     # The changes that its `after` and `needs` name, as far as they exist.

@@ -7,10 +7,11 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple
 
 from tollgate.api.schemas import MOST_RETRIED, ApprovalRequest, ChangeView, Retried, RetryRequest
-from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
+from tollgate.base.errors import ClassFull, Conflict, NotFound, TollgateError, Unavailable
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.storage.archive import Archive
-from tollgate.core.model import REPLACED_BY_RETRY, Change, fell_with_parent
+from tollgate.core.id_lists import listed
+from tollgate.core.model import REPLACED_BY_RETRY, REVERT_KEY_PREFIX, Change, fell_with_parent
 from tollgate.core.requests import not_doomed
 from tollgate.core.state import State
 from tollgate.git.mirror.lost import Lost
@@ -28,6 +29,7 @@ class Renewal(NamedTuple):
     asked_at: float | None
     # Of the approval that it renews.
     approved_at: float
+    is_revert: bool
 
 
 Approve = Callable[[Renewal], Awaitable[tuple[ChangeView, bool]]]
@@ -52,6 +54,12 @@ def still_approved(change: Change, merged_in: Mapping[str, int], lost: Lost) -> 
     later = (c for c in change.covers if (id := merged_in.get(c, 0)) > change.id or id in needs)
     taken_off = (c for c in change.covers if lost.commits.get(c, 0) > change.id)
     return frozenset(change.covers).difference(later, change.landed_meanwhile, taken_off)
+
+
+def _is_revert(change: Change) -> bool:
+    """The gate made it, or it is the retry of one, which alone shares a return's freedom from the cap."""
+    was_never_held = change.member is not None and not (change.member.cap or change.retry_of)
+    return was_never_held or (change.first_key or change.key).startswith(REVERT_KEY_PREFIX)
 
 
 class Retry:
@@ -145,7 +153,7 @@ class Retry:
                     None if change.id in self._request.changes else change.asked_at or change.approved_at
                 )
                 wave[change.commit] = Renewal(
-                    request, change.pull, needs, within, asked_at, change.approved_at
+                    request, change.pull, needs, within, asked_at, change.approved_at, _is_revert(change)
                 )
             except Conflict as error:
                 self._refusals.append(error)
@@ -307,9 +315,12 @@ class Retry:
 
     async def _send(self, wave: dict[str, Renewal], approve: Approve) -> None:
         answers = await asyncio.gather(*map(approve, wave.values()), return_exceptions=True)
+        held = list[ClassFull]()
         for commit, answer in zip(wave, answers, strict=True):
             if not isinstance(answer, BaseException):
                 self._made[commit], self._bringers[commit] = answer[0], answer[0].id
+            elif isinstance(answer, ClassFull):
+                held.append(answer)
             elif isinstance(answer, TollgateError) and not isinstance(answer, Unavailable):
                 kind = Conflict if isinstance(answer, Conflict) else TollgateError
                 refusal = kind(f"change {self._chosen[commit].id} was not retried: {answer}")
@@ -318,3 +329,17 @@ class Retry:
             else:
                 raise answer
         wave.clear()
+        if held:
+            raise self._unfinished(held[0])
+
+    def _unfinished(self, full: ClassFull) -> ClassFull:
+        """What has been queued stays queued, and a repeat of the request goes on from there."""
+        made = sorted(each.id for each in self._made.values())
+        rest = sorted(each.id for commit, each in self._chosen.items() if commit not in self._made)
+        so_far = f", and so far this request has queued {listed(made)}" if made else ""
+        again = f"send it again in {full.retry_seconds} s, with the same key, to retry {listed(rest)}"
+        full.args, full.facts = (
+            (f"{full.why}{so_far}: {again}",),
+            {**full.facts, "queued": made, "held": rest},
+        )
+        return full

@@ -10,7 +10,7 @@ from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.kept_commits import KeptCommits
-from tollgate.core.model import Change
+from tollgate.core.model import REVERT_KEY_PREFIX, Change
 from tollgate.core.state import State
 from tollgate.git.merge.merger import Merger
 from tollgate.git.merge.revert import write_revert
@@ -18,8 +18,6 @@ from tollgate.git.mirror.mirror import Main, Mirror
 
 # A stacked change's parents are looked for among so many approvals before it.
 NEIGHBOURS = 2000
-# The reverts of a change are found by their keys.
-KEY_PREFIX = "tollgate-revert-"
 
 
 class Reverts:
@@ -98,4 +96,4 @@ class Reverts:
 
 
 def _key(change: Change, attempt: int) -> str:
-    return f"{KEY_PREFIX}{change.id}-{attempt}"
+    return f"{REVERT_KEY_PREFIX}{change.id}-{attempt}"

@@ -39,10 +39,11 @@ INSERT INTO progress VALUES ('endings', 0, NULL), ('builds', 0, NULL);
 
 CREATE TABLE endings (
     id INTEGER PRIMARY KEY, final INTEGER, state TEXT, ended_at REAL, day INTEGER, waited_ms INTEGER,
-    tip TEXT, build INTEGER, project TEXT, title TEXT, author TEXT, address TEXT, standing TEXT
+    tip TEXT, build INTEGER, project TEXT, title TEXT, author TEXT, address TEXT, standing TEXT,
+    class TEXT
 );
 CREATE INDEX endings_by_time ON endings (ended_at);
-CREATE INDEX endings_by_day ON endings (day, project, state, waited_ms, standing);
+CREATE INDEX endings_by_day ON endings (day, project, class, state, waited_ms, standing);
 CREATE INDEX endings_unmerged ON endings (id) WHERE state != 'merged';
 CREATE INDEX endings_provisional ON endings (id) WHERE NOT final;
 CREATE VIRTUAL TABLE words USING fts5(
@@ -185,7 +186,7 @@ class Catalog:
             *(change.id, final, change.state, ended_at, int(ended_at // DAY_SECONDS), waited_ms),
             *(change.commit[:DIGITS], change.build),
             *(max(projects, key=projects.__getitem__, default=None), *searched_text(change)),
-            *(searched_address(change), standing_of(change)),
+            *(searched_address(change), standing_of(change), change.member and change.member.name),
         )
 
 

@@ -51,13 +51,14 @@ class HistoryQueries:
         unindexed = await self._indexer.refresh("endings", "builds", timeout_seconds=CATCH_UP_SECONDS)
         since = (now // DAY_SECONDS - days + 1) * DAY_SECONDS
         not_shown = self._indexer.not_shown_as_ended
-        total, by_day, by_project = await self._read(lambda db: usage(db, since, not_shown))
+        total, by_day, by_project, by_class = await self._read(lambda db: usage(db, since, not_shown))
         return Report(
             since=since,
             slow_now=slow_now,
             total=total,
             days=by_day,
             projects=by_project[:limit],
+            classes=by_class,
             more_projects=len(by_project[limit:]),
             unindexed=unindexed,
         )

@@ -1,4 +1,4 @@
-"""Waits and worker time, by day and by project."""
+"""Waits and worker time, by day, by project and by class."""
 
 import json
 import math
@@ -8,25 +8,29 @@ from collections import defaultdict
 
 import msgspec
 
-from tollgate.api.schemas import Usage, WorkerTime
+from tollgate.api.schemas import NO_CLASS, Usage, WorkerTime
 from tollgate.coordinator.history.catalog import DAY_SECONDS
 
 NO_PROJECT, TOP_LEVEL, MAIN_ALONE = "(not known)", "(top level)", "(main alone)"
+NOT_ENDED = "(still queued)"
 
 PROJECT = f"coalesce(iif(project = '', '{TOP_LEVEL}', project), '{NO_PROJECT}')"
+CLASS = f"coalesce(class, '{NO_CLASS}')"
 NOT_SHOWN = "(SELECT value FROM json_each(:not_shown))"
 WAITS = f"""
-SELECT day, {PROJECT}, sum(state = 'merged'), sum(standing = 'pending'), sum(standing = 'overturned'),
-    json_group_array(waited_ms)
-FROM endings WHERE day >= :day AND state != 'withdrawn' AND id NOT IN {NOT_SHOWN} GROUP BY day, project
+SELECT day, {PROJECT}, {CLASS}, sum(state = 'merged'), sum(standing = 'pending'),
+    sum(standing = 'overturned'), json_group_array(waited_ms)
+FROM endings WHERE day >= :day AND state != 'withdrawn' AND id NOT IN {NOT_SHOWN}
+GROUP BY day, project, class
 """
-# The third column names a field of `WorkerTime`.
+# The fourth column names a field of `WorkerTime`.
 WORK = f"""
-SELECT CAST(b.ended_at / {DAY_SECONDS} AS INTEGER), iif(b.change IS NULL, '{MAIN_ALONE}', {PROJECT}), CASE
+SELECT CAST(b.ended_at / {DAY_SECONDS} AS INTEGER), iif(b.change IS NULL, '{MAIN_ALONE}', {PROJECT}),
+    iif(b.change IS NULL, '{MAIN_ALONE}', iif(e.id IS NULL, '{NOT_ENDED}', {CLASS})), CASE
     WHEN hung THEN 'hung' WHEN kind = 'scout' THEN 'scouts' WHEN kind = 'main' THEN 'main'
     WHEN e.build = b.id THEN 'useful' ELSE 'discarded' END, sum(worker_seconds)
 FROM builds AS b LEFT JOIN endings AS e ON e.id = b.change
-WHERE b.ended_at >= :since AND coalesce(e.id, 0) NOT IN {NOT_SHOWN} GROUP BY 1, 2, 3
+WHERE b.ended_at >= :since AND coalesce(e.id, 0) NOT IN {NOT_SHOWN} GROUP BY 1, 2, 3, 4
 """
 
 
@@ -56,24 +60,34 @@ class _Tally:
 
 def usage(
     db: sqlite3.Connection, since: float, not_shown: list[int]
-) -> tuple[Usage, list[Usage], list[Usage]]:
-    """In all, by UTC day with the latest first, and by project with the costliest first."""
+) -> tuple[Usage, list[Usage], list[Usage], list[Usage]]:
+    """In all, by UTC day with the latest first, and by project and by class with the costliest first."""
     values = {"since": since, "day": since // DAY_SECONDS, "not_shown": json.dumps(not_shown)}
     whole, days, projects = _Tally(), defaultdict[int, _Tally](_Tally), defaultdict[str, _Tally](_Tally)
-    for day, project, merged, pending, overturned, text in db.execute(WAITS, values):
+    classes = defaultdict[str, _Tally](_Tally)
+    for day, project, name, merged, pending, overturned, text in db.execute(WAITS, values):
         waits = msgspec.json.decode(text)
-        for tally in (whole, days[day], projects[project]):
+        for tally in (whole, days[day], projects[project], classes[name]):
             tally.merged += merged
             tally.pending += pending
             tally.overturned += overturned
             tally.waits += waits
-    for day, project, use, seconds in db.execute(WORK, values):
-        for tally in (whole, days[day], projects[project]):
+    for day, project, name, use, seconds in db.execute(WORK, values):
+        for tally in (whole, days[day], projects[project], classes[name]):
             tally.work[use] += seconds
     by_day = [
         days[day].usage(time.strftime("%Y-%m-%d", time.gmtime(day * DAY_SECONDS)))
         for day in sorted(days, reverse=True)
     ]
-    by_project = [tally.usage(name) for name, tally in projects.items()]
-    by_project.sort(key=lambda each: (-each.worker_seconds.total, -each.merged - each.failed, each.name))
-    return whole.usage("all"), by_day, by_project
+    has_classes = classes.keys() - {NO_CLASS, MAIN_ALONE, NOT_ENDED}
+    return (
+        whole.usage("all"),
+        by_day,
+        _costliest_first(projects),
+        _costliest_first(classes if has_classes else {}),
+    )
+
+
+def _costliest_first(tallies: dict[str, _Tally]) -> list[Usage]:
+    found = (tally.usage(name) for name, tally in tallies.items())
+    return sorted(found, key=lambda each: (-each.worker_seconds.total, -each.merged - each.failed, each.name))

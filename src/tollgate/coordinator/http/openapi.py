@@ -66,6 +66,9 @@ def openapi() -> dict[str, Any]:
         }
         if route.name in ("approve", "revert"):
             responses["201"] = {"description": "Acknowledged.", **content[route.reply]}
+        if route.name in ("approve", "retry"):
+            held = "Its class has no place for it. Send the same request again after `Retry-After`."
+            responses["429"] = {"description": held, **content[Error]}
         paths.setdefault(route.path, {})[route.method.lower()] = {
             "operationId": route.name,
             "summary": route.summary,

@@ -171,6 +171,10 @@ class Api:
     async def _metrics(self, _: web.Request) -> web.Response:
         leader = self._election.leader
         readings = leader.readings(self._election.store_trouble) if leader else {}
+        by_class = self._context.metrics.by_class
+        by_class.views, by_class.refusals = (
+            (leader.class_views(), leader.places.refusals) if leader else ((), {})
+        )
         body = self._context.metrics.render(readings, self._context.config.voting_jobs)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 

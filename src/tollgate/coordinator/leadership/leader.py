@@ -5,15 +5,18 @@ request ─> GateService ─> Engine (gate, store) ─┬─> Assembler ─> Exe
 """
 
 import asyncio
+import time
 from collections.abc import Sequence
 from functools import partial
 from typing import assert_never
 
+from tollgate.api.schemas import ClassView
 from tollgate.ci.executor import CiExecutor
 from tollgate.ci.late_reports import LateReports
 from tollgate.ci.parents import Parents
 from tollgate.ci.preparer import Preparer
 from tollgate.coordinator.approvals.admission import Admission
+from tollgate.coordinator.approvals.places import Places
 from tollgate.coordinator.approvals.retry import Retry
 from tollgate.coordinator.approvals.reverts import Reverts
 from tollgate.coordinator.approvals.signatures import SignatureRule
@@ -47,6 +50,7 @@ from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.returns import Returns
 from tollgate.coordinator.service.views import Views
+from tollgate.coordinator.status.classes import describe_classes
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Clock, Engine
@@ -147,7 +151,11 @@ class Leader:
             self._may_land if config.forge or config.ci else None,
         )
         signatures = SignatureRule(mirror, origin.host, self._assembler.require_main)
-        self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander, signatures)
+        self.places = Places(config.classes, engine, archive, mirror, self._assembler)
+        context.metrics.by_class.is_on = bool(config.classes)
+        self._admission = Admission(
+            engine, archive, mirror, self._assembler, pins, self._lander, signatures, self.places
+        )
         self._webhooks = Sender(config, context.tokens, feed, identity.name_at)
         self._snapshots = Snapshots(store, term, engine, archive, config.retention, self._webhooks.trimmable)
         self.mover = Mover(store, term, state, context.moved, config.retention.changes)
@@ -217,7 +225,16 @@ class Leader:
         guard = AnswerGuard(engine, archive, takeover, self._outbox)
         notices, stall = self.condition.notices, self.condition.stall
         views = Views(
-            config, term, engine, pool, takeover, self._forecast, notices, stall, self._webhooks.views
+            config,
+            term,
+            engine,
+            pool,
+            takeover,
+            self._forecast,
+            notices,
+            stall,
+            self._webhooks.views,
+            self.class_views,
         )
         history = HistoryQueries(self._indexer)
         queries = Queries(config, engine, guard, views, archive, history, pool)
@@ -292,6 +309,10 @@ class Leader:
         if self._takeover.trusts_store:
             return self.condition.readings(store_trouble)
         return {"leader": 1, "paused": 1, "store_up": not store_trouble}
+
+    def class_views(self) -> list[ClassView]:
+        lines = self.places.turns if self._takeover.trusts_store else {}
+        return describe_classes(self.engine.state, lines, self.engine.now(), time.monotonic())
 
     def _may_tell_of_outage(self) -> bool:
         return not self._takeover.awaits_admin

@@ -7,6 +7,7 @@ from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from tollgate.base.config import Job
+from tollgate.coordinator.leadership.class_metrics import ClassMetrics
 from tollgate.core import records as r
 from tollgate.core.model import Change, Landing
 from tollgate.core.state import State
@@ -56,6 +57,7 @@ class Metrics(Collector):
         self._waits = Histogram(
             "tollgate_wait_seconds", "From approval to verdict.", buckets=WAIT_BUCKETS, registry=registry
         )
+        self.by_class = ClassMetrics(registry, WAIT_BUCKETS)
         self._landing: Landing | None = None
         # A restore writes again what the lost records had decided.
         self._is_catching_up = False
@@ -70,6 +72,7 @@ class Metrics(Collector):
             match record:
                 case r.BuildEnded() if record.build in state.builds:
                     self._builds.labels(state.builds[record.build].kind, record.state).inc()
+                    self.by_class.count_build(state, state.builds[record.build])
                 case r.Approved():
                     self._approvals.inc()
                     self._overturned.inc(bool(record.overturns) and not self._is_catching_up)
@@ -99,6 +102,7 @@ class Metrics(Collector):
         self._endings.labels(change.state).inc()
         if change.state != "withdrawn" and change.ended_at is not None:
             self._waits.observe(change.ended_at - change.approved_at)
+            self.by_class.count_verdict(change, change.ended_at - change.approved_at)
 
     def collect(self) -> Iterable[GaugeMetricFamily]:
         return self._gauges.values()

@@ -7,10 +7,11 @@ from dataclasses import dataclass
 from functools import partial
 
 from tollgate.api.schemas import Actions, ApprovalRequest, ChangeView, Retried, RetryRequest
-from tollgate.base.errors import Conflict, TollgateError
+from tollgate.base.errors import ClassFull, Conflict, TollgateError
 from tollgate.coordinator.approvals.admission import Admission
+from tollgate.coordinator.approvals.places import Places
 from tollgate.coordinator.approvals.retry import Renewal, Retry
-from tollgate.coordinator.approvals.reverts import KEY_PREFIX, Reverts
+from tollgate.coordinator.approvals.reverts import Reverts
 from tollgate.coordinator.service.commands import THE_GATE, Commands
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.late_requests import require_date
@@ -18,8 +19,10 @@ from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.views import Views
 from tollgate.core.appeals.model import RETURN_KEY_PREFIX
-from tollgate.core.model import REPLACED_BY_RETRY
+from tollgate.core.classes.membership import Asker, classify, never_held
+from tollgate.core.model import REPLACED_BY_RETRY, REVERT_KEY_PREFIX, Membership
 from tollgate.forge.bridge import Bridge
+from tollgate.forge.interface import Pull
 from tollgate.runtime.tasks import all_of
 from tollgate.runtime.tokens import Caller, Forbidden
 
@@ -37,6 +40,10 @@ class Approvals:
     # Set if a forge is connected.
     bridge: Bridge | None = None
 
+    @property
+    def places(self) -> Places:
+        return self._admission.places
+
     async def approve(
         self,
         request: ApprovalRequest,
@@ -48,22 +55,33 @@ class Approvals:
         asked_at: float | None = None,
         is_revert: bool = False,
         is_undated: bool = False,
+        renews_revert: bool = False,
     ) -> tuple[ChangeView, bool]:
         """An admin's approval is not vetted. It is held to a pull request only if it names one."""
-        if request.key.startswith(KEY_PREFIX) and not (is_revert or await self._queries.by_key(request.key)):
-            raise TollgateError(f"keys that begin with `{KEY_PREFIX}` are for the gate's own reverts")
+        if request.key.startswith(REVERT_KEY_PREFIX) and not (
+            is_revert or await self._queries.by_key(request.key)
+        ):
+            raise TollgateError(f"keys that begin with `{REVERT_KEY_PREFIX}` are for the gate's own reverts")
         if request.key.startswith(RETURN_KEY_PREFIX) and not await self._queries.by_key(request.key):
             raise TollgateError(f"keys that begin with `{RETURN_KEY_PREFIX}` are for the gate's own retries")
+        places, is_exempt, read = self.places, is_revert or renews_revert, None
+        if self.bridge and not is_exempt and (waiting := places.still_waiting(request.commit, by.name)):
+            async with self._guard.changing():
+                await places.refuse_again(request, waiting)
         if self.bridge and not await self._queries.by_key(request.key):
             # The forge is asked later, so whatever it does not show yet comes after this.
             asked_at = asked_at or self.bridge.now()
             if by.right != "admin":
-                pull, beneath = await self.bridge.vet(request)
-                needs = (*needs, *beneath)
+                read, beneath = await self.bridge.vet(request)
+                pull, needs = read.number, (*needs, *beneath)
             elif not pull:
                 await self.bridge.require_unheld(request.commit)
+            elif places.classes:
+                read = await self.bridge.read(pull)
+        member = self._classify(by.name, read, by.known_as | by.groups)
+        member = member and (never_held(member) if is_exempt else member)
         change, created = await self._admit(
-            request, by.name, pull, needs, asked_at if pull else None, within, is_undated
+            request, by.name, pull, needs, asked_at if pull else None, within, member, is_undated
         )
         if self.bridge and created:
             self.bridge.adopt(change)
@@ -73,14 +91,25 @@ class Approvals:
         self,
         request: ApprovalRequest,
         by: str,
-        pull: int,
+        pull: Pull,
         needs: Sequence[int],
         within: Set[str],
         asked_at: float | None = None,
     ) -> ChangeView:
         """For the forge's bridge, which has just applied the forge's rules. `by` is a person there."""
         assert self.bridge
-        return (await self._admit(request, by, pull, needs, asked_at or self.bridge.now(), within))[0]
+        asked_at, member = asked_at or self.bridge.now(), self._classify(by, pull)
+        try:
+            return (await self._admit(request, by, pull.number, needs, asked_at, within, member))[0]
+        except ClassFull as full:
+            self.places.keep_waiting(pull.number, full.name, request.commit)
+            raise
+
+    def _classify(
+        self, approver: str, pull: Pull | None, also_known_as: frozenset[str] = frozenset()
+    ) -> Membership | None:
+        author, labels = (pull.author, pull.labels) if pull else ("", ())
+        return classify(self.places.classes, Asker(approver, also_known_as, author, labels))
 
     async def _admit(
         self,
@@ -89,12 +118,20 @@ class Approvals:
         pull: int | None,
         needs: Sequence[int],
         asked_at: float | None,
-        within: Set[str] | None = None,
+        within: Set[str] | None,
+        member: Membership | None,
         is_undated: bool = False,
     ) -> tuple[ChangeView, bool]:
         async with self._guard.changing():
             change, created = await self._admission.submit(
-                request, by, pull, needs=needs, asked_at=asked_at, within=within, is_undated=is_undated
+                request,
+                by,
+                pull,
+                needs=needs,
+                asked_at=asked_at,
+                within=within,
+                is_undated=is_undated,
+                member=member,
             )
             await self._guard.until_saved(change)
             return self._views.change(change), created
@@ -104,14 +141,22 @@ class Approvals:
             if self.bridge and not await self._queries.by_key(each.request.key):
                 await self.bridge.require_not_taken_off(each.within, each.approved_at)
             return await self.approve(
-                each.request, by, each.pull, needs=each.needs, within=each.within, asked_at=each.asked_at
+                each.request,
+                by,
+                each.pull,
+                needs=each.needs,
+                within=each.within,
+                asked_at=each.asked_at,
+                renews_revert=each.is_revert,
             )
 
         async def carry_out(retry: Retry) -> Retried:
             await retry.choose(objection)
             if withdrawn := await retry.unnamed_withdrawals():
                 require_date(by, f"it would bring back change {withdrawn[0]}, which was withdrawn")
-            return await retry.approve(renew, vetted=bool(self.bridge) and by.right != "admin")
+            # A stack's pull requests may be of several classes, and no child may pass a parent that is held.
+            may_differ = by.right != "admin" or bool(self.places.classes)
+            return await retry.approve(renew, vetted=bool(self.bridge) and may_differ)
 
         async def withdraw(id: int) -> None:
             # It may have failed meanwhile, which serves as well.

@@ -22,6 +22,7 @@ class ServiceForForge:
         self._state = state
         approvals, commands, queries, _ = service
         self.approve_pull_request = approvals.approve_pull_request
+        self.pulls_due, self.stop_waiting = approvals.places.pulls_due, approvals.places.stop_waiting
         self.withdraw, self.hold = commands.withdraw, commands.hold
         self.change, self.by_key, self.changes = queries.change, queries.by_key, queries.changes
         self.latest, self.bringers = queries.latest, queries.bringers

@@ -8,6 +8,7 @@ from tollgate.api.schemas import (
     READING_FORGE,
     BuildView,
     ChangeView,
+    ClassView,
     Delay,
     HoldUpView,
     PauseView,
@@ -55,6 +56,7 @@ class Views:
     _notices: Callable[[], list[str]]
     _stall: Callable[[], str | None]
     _webhooks: Callable[[], list[WebhookView]]
+    _classes: Callable[[], list[ClassView]]
 
     def change(self, change: Change) -> ChangeView:
         if change.id in self._engine.state.unsaved:
@@ -149,6 +151,7 @@ class Views:
             run_seconds=state.trend.run_seconds,
             notices=[*self._notices(), *_webhook_notices(webhooks := self._webhooks())],
             webhooks=webhooks,
+            classes=self._classes(),
             is_backup=self._takeover.branch is BranchState.LOOKING,
             dry_run=self._config.repo.dry_run,
             runs_all_tests=self._config.runs_all_tests,

@@ -119,10 +119,13 @@ class People:
                 " ask the gate's admin to have it send only the gate's groups, or roles"
             )
         own = told if isinstance(told, list) else [told]
+        with_rights = {group for groups in self._groups.values() for group in groups if group in own}
+        of_classes = set(map(caseless, self._config.class_approvers))
+        in_classes = {each for each in own if isinstance(each, str) and caseless(each) in of_classes}
         return {
             "sub": claims["sub"],
             "names": _names(claims),
-            "groups": sorted({group for groups in self._groups.values() for group in groups if group in own}),
+            "groups": sorted(with_rights | in_classes),
         }
 
     def _person(self, facts: Claims) -> Caller:
@@ -130,7 +133,9 @@ class People:
             raise Unauthorized("the provider's token names nobody")
         for right, groups in self._groups.items():
             if set(groups).intersection(facts["groups"]):
-                return Caller(names[0], right, frozenset(map(caseless, names)))
+                return Caller(
+                    names[0], right, frozenset(map(caseless, names)), groups=frozenset(facts["groups"])
+                )
         raise Forbidden(
             f"{names[0]} is in none of the groups that may use this gate,"
             f" by the provider's claim `{self._settings.groups_claim}`: ask the gate's admin"

@@ -47,6 +47,7 @@ def describe_approval(change: Change) -> ChangeView:
         retry_of=change.retry_of,
         first_key=change.first_key,
         approved_by=change.by,
+        class_name=change.member.name if change.member else None,
         promoted_by=change.promoted_by,
     )
 

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from tollgate.base.errors import Conflict
 from tollgate.core import records as r
 from tollgate.core.appeals.model import RETURN_KEY_PREFIX, has_used_its_return
+from tollgate.core.classes.membership import never_held
 from tollgate.core.model import Approval, Change
 from tollgate.core.state import State
 
@@ -27,7 +28,10 @@ def in_place_of(failed: Change, approval: Approval) -> Approval:
 
     It owes passes for the commit's earlier failures, though not for those that are overturned.
     """
-    return replace(approval, retry_of=failed.id, first_key=failed.key, inherited=failed.inherited)
+    member = failed.member and never_held(failed.member)
+    return replace(
+        approval, retry_of=failed.id, first_key=failed.key, inherited=failed.inherited, member=member
+    )
 
 
 def without_return(state: State, id: int, now: float, why: str = "") -> r.Overturned | r.AppealDropped:

@@ -96,6 +96,7 @@ function summary(change, causes, holdUp, status, actions, later) {
       Verdict: expected(change) && [expected(change), change.overdue && ", as its build is overdue"],
       Approved: when(change.approved_at),
       "Approved by": change.approved_by,
+      Class: change.class,
       "Promoted by": change.promoted_by,
       "Withdrawn by": change.withdrawn_by,
       Ended: when(change.ended_at),

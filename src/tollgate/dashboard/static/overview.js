@@ -2,6 +2,7 @@
 
 import { ApiError, get, getOverview } from "./api.js";
 import { chain } from "./chain.js";
+import { classes } from "./classes.js";
 import { h, patch } from "./dom.js";
 import { ago, count, duration, percent, sentence, sum } from "./format.js";
 import { endedList, filterOf, narrows, queueList } from "./lists.js";
@@ -44,7 +45,7 @@ async function everything({ status, queue: firstPage, ended, machines, trends },
   const queue = await queueList("/", parameters, firstPage);
   // The queue is worth showing even if the history or the pool can't be read.
   const side = h("div.side", {}, suspects(front.changes), endings(isUnread(ended) ? { message: ended } : ended), pool(isUnread(machines) ? { message: machines } : { machines }));
-  return [tiles(status, front), outlook(status), chain(status, front, () => true), plots(status, required(trends)), queue, side];
+  return [tiles(status, front), outlook(status), classes(status), chain(status, front, () => true), plots(status, required(trends)), queue, side];
 }
 
 // What matches comes first, so that a phone shows it without scrolling.

@@ -1,4 +1,4 @@
-// Why the queue is slow now, and waits and worker time by day and by project.
+// Why the queue is slow now, and waits and worker time by day, by class and by project.
 
 import { get } from "./api.js";
 import { h, patch } from "./dom.js";
@@ -34,6 +34,7 @@ export function reportPage() {
         element,
         causes(report.slow_now, status),
         card("usage.days", "By day, in UTC", spans, indexing(report.unindexed), usage("Day", report.days.length > 1 ? [...report.days, report.total] : report.days)),
+        report.classes.length > 0 && card("usage.classes", "By class", null, usage("Class", report.classes)),
         card("usage.projects", "By project", more, usage("Project", report.projects)),
         report.days.length > 0 && card("words", "What the words mean", null, glossary([...COLUMNS, ...uses.map((use) => USES[use])])),
       );

@@ -390,6 +390,7 @@ def _outline(pull: wire.PullRequest) -> Pull:
         state="merged" if pull.merged else state,
         title=pull.title,
         author=pull.user.login if pull.user else "",
+        labels=tuple(each.name for each in pull.labels or ()),
         branch=pull.head.label,
         target=pull.base.label,
         head=pull.head.sha,

@@ -131,6 +131,7 @@ class PullRequest(Issue):
     user: User | None = None
     merge_commit_sha: str | None = None
     merged_by: User | None = None
+    labels: "list[Label] | None" = None
 
 
 class Label(Struct):

@@ -168,11 +168,13 @@ class GitHubForge:
 
     def _pull(self, pull: wire.PullRequest, events: list[Event]) -> Pull:
         source = pull.head_repository.name_with_owner if pull.head_repository else ""
+        last_of_label = {each.text: each.kind for each in events if each.kind in ("label", "unlabel")}
         return Pull(
             number=pull.number,
             state=_STATES[pull.state],
             title=pull.title,
             author=pull.author.name if pull.author else "",
+            labels=tuple(name for name, kind in last_of_label.items() if kind == "label"),
             branch=pull.head_ref_name,
             target=pull.base_ref_name,
             head=pull.head_ref_oid,

@@ -14,13 +14,15 @@ from typing import NamedTuple
 from structlog.testing import capture_logs
 from threadpoolctl import ThreadpoolController  # type: ignore[import-untyped]
 
-from tollgate.base.config import Config, Job, Queue, Repo
+from tollgate.base.config import ChangeClass, Config, Job, Queue, Repo
 from tollgate.core import records as r
 from tollgate.core.gate import Gate
+from tollgate.core.model import Membership
 from tollgate.core.policy import MakePolicy
 from tollgate.core.requests import LandingUnderWay
 from tollgate.core.verdicts.main_health import likely_fix, search_rest_seconds
 from tollgate.lab.sim.attempts import Breach
+from tollgate.lab.sim.door import CapReferee, Door
 from tollgate.lab.sim.front_referee import FrontReferee
 from tollgate.lab.sim.jobs import Suite, WorkloadJobs
 from tollgate.lab.sim.workload_origin import WorkloadOrigin
@@ -77,7 +79,11 @@ def sim_config(
     runs_all_tests: bool = False,
     selects_tests: bool = False,
     rerun_lost_shards: bool = False,
+    max_queued: int | None = None,
 ) -> Config:
+    """With `max_queued`, each token that the workload names is a class with that cap."""
+    tokens = sorted({each.by for each in workload.approvals if each.by})
+    classes = [ChangeClass(name=by, max_queued=max_queued, approvers=(by,)) for by in tokens if max_queued]
     return Config(
         repo=Repo(url="simulated", merge_method="squash" if squash else "merge"),
         jobs=(
@@ -92,6 +98,7 @@ def sim_config(
             ),
         ),
         queue=queue or Queue(),
+        classes=tuple(classes),
     )
 
 
@@ -152,6 +159,7 @@ class Simulation:
         self._gate_is_up = True
         self._waiting: list[Event] = []
         self._wake_at = self._rest_until = self._admin_due = 0.0
+        self.door, self._caps = Door(self.world, config.classes, self._enter), CapReferee(config.classes)
         self._begin_term()
         for event in workload.events:
             if not isinstance(event, FlakeRate):
@@ -258,6 +266,8 @@ class Simulation:
             world.trim_log()
         if world.serve_pool() | world.return_changes():
             self._wake_at = self.now
+        if self.door.waiting and not self.origin.down and self.origin.main == state.main and self.door.call():
+            self._wake_at = self.now
 
     def _assemble(self, id: int) -> None:
         state = self.world.state
@@ -310,6 +320,8 @@ class Simulation:
         self.on_record(record)
         if type(record) not in _NOTED:
             return
+        if isinstance(record, r.Approved):
+            self._caps.approved(record)
         match record:
             case r.BuildEnded(state="lost"):
                 self.builds_lost += 1
@@ -342,6 +354,7 @@ class Simulation:
         self.endings[name] = replace(self.endings[name], is_overturned=True)
 
     def _end(self, id: int, ending: Ending) -> None:
+        self._caps.ended(id)
         name = self.names[id]
         (self.second_endings if name in self.endings else self.endings)[name] = ending
         self._progress_at = max(self._progress_at, self.now)
@@ -363,15 +376,24 @@ class Simulation:
                 world.leader.wants_main = True
             case _ if self.origin.down or not self._gate_is_up or self.origin.main != world.state.main:
                 self._waiting.append(event)
+            case Approve() if event.after and event.after not in self.ids and event.after in self.endings:
+                # Its parent was given up while it waited.
+                self.endings[event.id] = Ending(state="withdrawn", at=self.now)
             case Approve():
-                paths = tuple(file_path(component, file) for component, file, _ in event.edits)
-                after = self.ids[event.after] if event.after else None
-                id = self.ids[event.id] = world.approve(event.id, event.id, after, paths, event.author).id
-                self.names[id] = event.id
+                self.door.arrive(event)
+            case Withdraw() if event.id not in self.ids:
+                never_sent = self.door.give_up(event.id)
+                self.endings |= dict.fromkeys(never_sent, Ending(state="withdrawn", at=self.now))
             case Withdraw() if world.change(self.ids[event.id]).state == "queued":
                 with suppress(LandingUnderWay):
                     world.withdraw(self.ids[event.id])
         self._wake_at = self.now
+
+    def _enter(self, event: Approve, member: Membership | None) -> None:
+        paths = tuple(file_path(component, file) for component, file, _ in event.edits)
+        after = self.ids[event.after] if event.after else None
+        id = self.world.approve(event.id, event.id, after, paths, event.author, member=member).id
+        self.ids[event.id], self.names[id] = id, event.id
 
     # Every fault of the gate's own processes is an absence. A cell's workers keep their jobs, so its loss
     # costs nothing.

@@ -20,6 +20,7 @@ from tollgate.core.model import (
     LabelLimit,
     LandedWork,
     Landing,
+    Membership,
     Seat,
     Symptom,
 )
@@ -287,6 +288,7 @@ class World:
         author: str = "",
         pull: int | None = None,
         ref: str | None = None,
+        member: Membership | None = None,
     ) -> Change:
         state = self.state
         if self.origin.down or self.origin.main != state.main:
@@ -308,6 +310,7 @@ class World:
                 after=after,
                 pull=pull,
                 ref=ref,
+                member=member,
                 covers=self.origin.covers(commit),
                 paths=paths,
                 needs=(after,) if after and unmet else (),

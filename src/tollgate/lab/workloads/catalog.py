@@ -7,6 +7,7 @@ from typing import Any
 from tollgate.base.errors import TollgateError
 from tollgate.lab.workloads.everyday import EverydayRecipe, short_outages, spot_machines, trouble_at_the_peak
 from tollgate.lab.workloads.hard import HardRecipe, bad_push_and_revert, flake_storm
+from tollgate.lab.workloads.swarm import SwarmRecipe
 from tollgate.lab.workloads.tidy import Recipe
 from tollgate.lab.workloads.untidy import FieldRecipe, MixedRecipe
 from tollgate.lab.workloads.workload import (
@@ -24,7 +25,7 @@ from tollgate.lab.workloads.workload import (
     read_workload,
 )
 
-AnyRecipe = Recipe | FieldRecipe | MixedRecipe | HardRecipe | EverydayRecipe
+AnyRecipe = SwarmRecipe | Recipe | FieldRecipe | MixedRecipe | HardRecipe | EverydayRecipe
 
 
 def generate(name: str, seed: int = 1) -> Workload:
@@ -274,6 +275,7 @@ RECIPES: dict[str, AnyRecipe] = {
         hangs=0,
         header=_REAL.header | _AGENTS.header,
     ),
+    "swarm": SwarmRecipe("people at 350 an hour, beside agents that offer three times what the pool clears"),
     "target": EverydayRecipe(
         "4,000 an hour on 20,000 workers, with a burst, preemption, an outage and a leader's death",
         _TARGET,

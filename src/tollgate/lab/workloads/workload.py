@@ -85,6 +85,8 @@ class Approve(Line, frozen=True, kw_only=True):
     at: Time
     id: Id = field(name="approve")
     author: str = ""
+    # The name of the token that approves it, which a class may match.
+    by: str = ""
     edits: Annotated[tuple[Edit, ...], Meta(min_length=1)]
     defects: tuple[Defect, ...] = ()
     after: Id | None = None

@@ -1,0 +1,1 @@
+"""Classes cap how many changes of one kind are queued at once. See journal/classes.md."""
