@@ -184,6 +184,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [expected-time-margins](expected-time-margins.md): Narrowing that range, and making it hold in a backlog
 - [partners](partners.md): Finding the change that a failed one clashes with
 - [proven-flakes](proven-flakes.md): Telling a proven flake from a guess
+- [quarantine](quarantine.md): Excusing a flaky test, and never one whose file a build edits
 - [returns-after-a-check](returns-after-a-check.md): A pull request that only waited for a check returns, and a person confirms a squash by hand
 
 ## Testing

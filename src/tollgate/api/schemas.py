@@ -5,6 +5,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
 
+from tollgate.api.quarantine import QuarantinedView, QuarantineView
 from tollgate.base.config import WebhookEvent
 from tollgate.core import id_lists
 from tollgate.core.ci_runs import CiRun
@@ -19,6 +20,7 @@ from tollgate.core.model import (
     Purpose,
     Reason,
 )
+from tollgate.core.quarantine.model import Withheld
 from tollgate.core.trend import Period
 
 MOST_RETRIED = 1000
@@ -295,6 +297,9 @@ class BuildView(Struct, kw_only=True):
     skipped_jobs: list[str] = []
     # Its commit, branch and checks, if it ran on a team's own CI.
     ci: CiRun | None = None
+    # The version of its list of quarantined tests. It excuses none whose file an unlanded change edits.
+    quarantine: str = ""
+    withheld: tuple[Withheld, ...] = ()
 
 
 class HoldUpView(Struct, kw_only=True):
@@ -353,12 +358,18 @@ class Flake(Struct, kw_only=True):
     wasted_runs: int
     worker_seconds: float
     wait_seconds: float
+    # Set while it is quarantined. Otherwise, whether it is among the `suggested`.
+    quarantine: QuarantinedView | None = None
+    suggested: bool = False
 
 
 class Flakes(Struct, kw_only=True):
     # The proven ones first, and then the worst first.
     flakes: list[Flake]
     unindexed: int
+    # The few that an admin may want to quarantine, by the waiting that they have cost.
+    suggested: list[Flake] = []
+    quarantine: QuarantineView | None = None
 
 
 class WorkerTime(Struct, kw_only=True):
@@ -460,6 +471,15 @@ class PauseView(Struct):
         return PauseView(pause.id, pause.kind, reason, pause.by, pause.since, pause.until, in_force)
 
 
+class QuarantineNotice(Struct, kw_only=True):
+    test: str
+    reason: str
+    until: float
+    # Who has added it, or removed it. Nobody did if it has `expired`.
+    by: str
+    expired: bool = False
+
+
 class Notice(Struct, kw_only=True):
     """What a plain webhook posts."""
 
@@ -475,6 +495,8 @@ class Notice(Struct, kw_only=True):
     pause: PauseView | None
     # For `resumed`: whether another pause that was told of has yet to end.
     still_paused: bool | None
+    # For `quarantined` and `unquarantined`.
+    quarantine: QuarantineNotice | None = None
 
 
 class WebhookView(Struct):

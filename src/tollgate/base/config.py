@@ -34,7 +34,17 @@ Identity = Annotated[str, form(r"^\w[^<>\n\x00]*\Z", "one line that starts with 
 Origin = Annotated[str, form(r"^[^-\s]", "a git URL, or the path of a bare repository")]
 Branch = Annotated[str, form(r"^(?!refs/)\w[\w./-]*\Z", "a branch's plain name, such as main")]
 Share = Annotated[float, Meta(ge=0.001, le=10**6)]
-WebhookEvent = Literal["merged", "failed", "withdrawn", "confirmed", "overturned", "paused", "resumed"]
+WebhookEvent = Literal[
+    "merged",
+    "failed",
+    "withdrawn",
+    "confirmed",
+    "overturned",
+    "paused",
+    "resumed",
+    "quarantined",
+    "unquarantined",
+]
 Overrides = Mapping[str, Mapping[str, object]]
 
 _PRIVATE_LINK = r"https://|http://(localhost|127(\.\d+){3}|\[::1\])(:\d+)?(/|$)"

@@ -22,7 +22,8 @@ NOT_CONFIRMED = "not yet confirmed"
 # Why a failed change will not return.
 FORCED_OFF = "the main on which it failed has been forced off the branch, so its tree is not built again"
 JOBS_EDITED = "the jobs have been edited since it failed, so its tree is not built again"
-NOT_REBUILT = (FORCED_OFF, JOBS_EDITED)
+LIST_LOST = "a restore has lost the quarantine list with which it failed, so its tree is not built again"
+NOT_REBUILT = (FORCED_OFF, JOBS_EDITED, LIST_LOST)
 
 
 def naming(branch: str, own_words: str) -> str:

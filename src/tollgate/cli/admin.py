@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import re
 from collections.abc import Mapping
-from datetime import datetime
 from typing import Any
 from urllib.parse import quote
 
@@ -13,31 +12,19 @@ import click
 from tollgate.api.client import Client
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.cli.connection import Gate, gate_command
+from tollgate.cli.options import unix_time
 from tollgate.cli.output import print_json, print_table, say
 from tollgate.cli.unconfirmed import key_for
 from tollgate.cli.wording import pause_times
 from tollgate.core import id_lists
 
-# `fromisoformat` takes any character for the T, and any fraction for one of a second.
-_TIME = re.compile(
-    r"\d{4}-?(\d\d-?\d\d|W\d\d(-?\d)?)([Tt ]\d\d(:?\d\d(:?\d\d([.,]\d+)?)?)?( ?(Z|[+-]\d\d(:?[0-5]\d)?))?)?"
-)
 _STATUS_TRIES = 5
-
-
-def _unix_time(_: click.Context, __: click.Parameter, text: str | None) -> float | None:
-    if text is None:
-        return None
-    if _TIME.fullmatch(text):
-        with contextlib.suppress(ValueError, OverflowError):
-            return datetime.fromisoformat(text).timestamp()
-    raise click.BadParameter(f"{text!r} is no ISO 8601 time of the form 2030-12-24T18:00+01:00")
 
 
 @click.command()
 @click.option("--reason", default="", help="Shown to everyone who asks why nothing merges.")
-@click.option("--from", "start", metavar="TIME", callback=_unix_time, help="When it begins.  [default: now]")
-@click.option("--until", metavar="TIME", callback=_unix_time, help="When it ends by itself.")
+@click.option("--from", "start", metavar="TIME", callback=unix_time, help="When it begins.  [default: now]")
+@click.option("--until", metavar="TIME", callback=unix_time, help="When it ends by itself.")
 @click.option("--key", help="Runs with the same key, reason, times and token are one pause.")
 @gate_command
 async def pause(gate: Gate, reason: str, start: float | None, until: float | None, key: str | None) -> None:

@@ -10,6 +10,7 @@ import click
 
 from tollgate.cli.connection import Gate, gate_command
 from tollgate.cli.output import duration, print_json, print_table, progress, say
+from tollgate.cli.quarantine import print_quarantined, print_suggestions
 from tollgate.cli.queries import ended_row
 
 USES = {
@@ -63,11 +64,14 @@ async def flakes(gate: Gate, limit: int) -> None:
 
     A test is proven flaky if it both failed and passed on the same code. One that failed a build whose
     changes then merged unchanged is only a guess, and is listed apart. With --json, see `proven`.
+    It also shows how the quarantined tests fare, and suggests others by the waiting that they have cost.
     """
-    found = (await _get_whole(gate, "/v1/flakes", limit=limit))["flakes"]
+    reply = await _get_whole(gate, "/v1/flakes", limit=limit)
+    found, quarantined = reply["flakes"], reply.get("quarantine", {}).get("tests", [])
     if gate.as_json:
-        print_json(found)
-    elif found:
+        print_json(found + _only_quarantined(found, quarantined))
+        return
+    if found:
         heads = ["test", "failed", "first", "last", "builds lost", "worker time", "delay"]
         for proven, group in itertools.groupby(found, key=lambda flake: flake["proven"]):
             say(FLAKE_HEADINGS[proven])
@@ -76,6 +80,13 @@ async def flakes(gate: Gate, limit: int) -> None:
         say("Worker time and delay are added up over the builds that a test failed or got cancelled.")
     else:
         say("No test has flaked in the builds on record.")
+    if quarantined:
+        click.echo()
+        say("These are quarantined:")
+        print_quarantined(quarantined)
+    if suggested := reply.get("suggested"):
+        click.echo()
+        print_suggestions(gate, suggested)
 
 
 @click.command()
@@ -140,6 +151,19 @@ async def _get_whole(gate: Gate, path: str, **query: Any) -> Any:
 
 def _date(at: float | None) -> str | None:
     return time.strftime("%Y-%m-%d %H:%M", time.localtime(at)) if at else None
+
+
+def _only_quarantined(flakes: list[Any], quarantined: list[Any]) -> list[dict[str, Any]]:
+    """Entries of the same shape for those that have no flake on record."""
+    counts = ("failures", "runs", "same_tree_passed", "wasted_runs", "worker_seconds", "wait_seconds")
+    unknown = ("since_change", "first_build", "last_build", "first_at", "last_at")
+    blank = {"proven": False, "suggested": False, **dict.fromkeys(counts, 0), **dict.fromkeys(unknown)}
+    known = {each["test"] for each in flakes}
+    return [
+        {"test": each["test"], **blank, "quarantine": each}
+        for each in quarantined
+        if each["test"] not in known
+    ]
 
 
 def _flake_row(flake: Mapping[str, Any]) -> list[object]:

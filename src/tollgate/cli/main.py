@@ -38,6 +38,7 @@ SECTIONS = {
         "drain": ("admin", "Give a machine no new builds."),
         "undrain": ("admin", "Put a machine back in service."),
         "flakes": ("history", "List the flaky tests, and what they cost."),
+        "quarantine": ("quarantine", "Let jobs excuse a flaky test, for a while."),
         "report": ("history", "Show why the queue is slow, and where time goes."),
         "audit": ("audit", "Check the five promises against git."),
     },

@@ -1,6 +1,9 @@
 """Options that several commands share."""
 
+import contextlib
 import functools
+import re
+from datetime import datetime
 from pathlib import Path
 
 import click
@@ -18,3 +21,17 @@ declared_option = click.option(
     help="Whether the fake job declares `runs_all_tests`.  [default: undeclared]",
 )
 branch_option = click.option("--branch", help="The branch to guard.  [default: main]")
+
+# `fromisoformat` takes any character for the T, and any fraction for one of a second.
+_TIME = re.compile(
+    r"\d{4}-?(\d\d-?\d\d|W\d\d(-?\d)?)([Tt ]\d\d(:?\d\d(:?\d\d([.,]\d+)?)?)?( ?(Z|[+-]\d\d(:?[0-5]\d)?))?)?"
+)
+
+
+def unix_time(_: click.Context, __: click.Parameter, text: str | None) -> float | None:
+    if text is None:
+        return None
+    if _TIME.fullmatch(text):
+        with contextlib.suppress(ValueError, OverflowError):
+            return datetime.fromisoformat(text).timestamp()
+    raise click.BadParameter(f"{text!r} is no ISO 8601 time of the form 2030-12-24T18:00+01:00")

@@ -22,6 +22,7 @@ from tollgate.core.model import (
     Seat,
     ShardResult,
 )
+from tollgate.core.quarantine import lists as quarantine
 from tollgate.core.sides.apply_sides import apply_side
 from tollgate.core.state import BUILD_ID_GAP, State
 from tollgate.core.verdicts import apply_doubt, ci_losses
@@ -217,6 +218,10 @@ def apply(state: State, record: r.Record) -> None:
         case r.Drained():
             (state.drained.add if record.drained else state.drained.discard)(record.machine)
             apply_orders.note_order(state)
+        case r.Quarantined() | r.Unquarantined():
+            quarantine.edit(state, record)
+        case r.TestsWithheld():
+            state.builds[record.build].withheld = record.withheld
         case r.ForcedOff():
             apply_orders.forced_off(state, record)
         case r.MergesLost():
@@ -548,6 +553,8 @@ def _plan(state: State, record: r.Planned) -> None:
         purpose=record.purpose,
         is_uncached=record.is_uncached,
         subject=record.subject,
+        quarantine=record.quarantine or "",
+        withheld=record.withheld or (),
         planned_at=record.at,
         planned_in=state.epoch,
     )
@@ -577,6 +584,8 @@ def _move_shard(build: Build, record: r.ShardMoved) -> None:
 
 def _end_shard(state: State, build: Build, result: ShardResult) -> None:
     build.results.append(result)
+    if build.quarantine:
+        quarantine.count_runs(state, build, result)
     if result.outcome != "passed":
         _note_sign(state, build, result.cause)
         _note_named(state, build, result.test)

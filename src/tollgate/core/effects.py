@@ -58,6 +58,8 @@ class Dispatch(Struct, frozen=True):
     # As `Build.may_select`.
     may_select: bool = False
     aside: Aside | None = None
+    # The tests that its job may excuse. The leader fills this in, since only git knows what the tree edits.
+    quarantined: tuple[str, ...] = ()
 
 
 class Release(Struct, frozen=True):

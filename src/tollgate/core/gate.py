@@ -41,6 +41,8 @@ from tollgate.core.outcomes import Lost, ShardOutcome
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.planner import Planner
 from tollgate.core.policy import HearsExcuses, Idle, MakePolicy, Policy
+from tollgate.core.quarantine import orders as quarantine_orders
+from tollgate.core.quarantine.model import Withheld
 from tollgate.core.refusals import HostTrial
 from tollgate.core.requests import Requests
 from tollgate.core.scarce_labels import ScarceLabels
@@ -408,6 +410,11 @@ class Gate:
         )
         return max(self.pauses.min_workers, self._ledger.workers_wanted + unserved * self._config.shards)
 
+    def tests_withheld(self, now: float, build_id: int, withheld: tuple[Withheld, ...]) -> None:
+        """Call it before the build goes to the workers."""
+        if (build := self._at(now).build(build_id)) and build.state == "waiting":
+            self._ledger.write(r.TestsWithheld(now, build_id, withheld))
+
     def build_started(self, now: float, build_id: int, seats: Sequence[Seat]) -> bool:
         """Whether these seats are the build's. The first placement that is reported wins."""
         if build_id in self.sides:
@@ -586,10 +593,11 @@ class Gate:
         if not (pauses.workers or pauses.find("counting_workers")) and (lost := losses.pool_lost(state, now)):
             ledger.write(lost)
         pause_due = timed_pauses.follow_clock(ledger, time_of_day or now)
+        expiry_due = quarantine_orders.follow_clock(ledger, time_of_day or now)
         self._note_records()
         self._keep_urgent_changes_first()
         fallback = self._review_fallback()
-        wakes, error = [ledger.dispatch_due(), pause_due], None
+        wakes, error = [ledger.dispatch_due(), pause_due, expiry_due], None
         if ledger.cancel_doomed():
             # No policy sees a void chain build that is live.
             wakes.append(now)

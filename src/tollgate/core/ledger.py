@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterable
 from itertools import islice, takewhile
 from typing import Concatenate, ParamSpec, Protocol, TypeVar
 
+from msgspec import UNSET
+
 from tollgate.base.config import Config
 from tollgate.base.errors import TollgateError
 from tollgate.core import records as r
@@ -141,6 +143,7 @@ class Ledger:
             fail_fast=True,
             priority=priority,
             why=why,
+            quarantine=state.quarantine.version or UNSET,
         )
 
     def begin(self, planned: r.Planned) -> Build:

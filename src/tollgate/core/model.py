@@ -18,6 +18,7 @@ from msgspec import Struct, field
 
 from tollgate.base.config import Job
 from tollgate.core.ci_runs import CiRun
+from tollgate.core.quarantine.model import Withheld
 from tollgate.core.verdicts.passes_owed import NOTHING_OWED, PassesOwed
 
 ChangeState = Literal["queued", "merged", "failed", "withdrawn"]
@@ -352,6 +353,9 @@ class ShardResult(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
     job_shards: tuple[int, ...] = ()
     # The epoch of the last leader that found its job still running, if that was not the one that started it.
     greeted_by: int = 0
+    # The quarantined tests that the job saw pass, and fail, as places in the list that it was given.
+    quarantined_passes: tuple[int, ...] = ()
+    quarantined_failures: tuple[int, ...] = ()
 
     @property
     def cause(self) -> str:
@@ -399,6 +403,9 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     is_uncached: bool = False
     # It was running when its suspect failed, and goes on for the proof of that pending verdict.
     is_kept: bool = False
+    # The version of its list of quarantined tests, and those that it does not excuse. See `quarantine.lists`.
+    quarantine: str = ""
+    withheld: tuple[Withheld, ...] = ()
     # A control runs the tests of this change.
     subject: int | None = None
     # A red main or an outage explains whatever fails in it. It blames nobody, and shows no flake.

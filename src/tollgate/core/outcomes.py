@@ -21,6 +21,8 @@ class Ran(_Tagged, frozen=True, kw_only=True):
     name: ClassVar[Outcome]
     tree: str
     seconds: float
+    quarantined_passes: tuple[int, ...] = ()
+    quarantined_failures: tuple[int, ...] = ()
 
     def as_result(self, shard: int, worker: str, greeted_by: int = 0) -> ShardResult:
         return ShardResult(

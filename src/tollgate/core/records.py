@@ -24,6 +24,7 @@ from tollgate.core.model import (
     Symptom,
 )
 from tollgate.core.old_ladders import Cited, Setback, Setup, Witness
+from tollgate.core.quarantine.model import QuarantinedTest, Withheld
 from tollgate.core.sides.model import SideEnding, SideReason, SideRequest
 from tollgate.core.thresholds import Thresholds
 
@@ -354,6 +355,15 @@ class Planned(Fact, frozen=True):
     subject: int | None = None
     focus: Focus | UnsetType = UNSET
     is_uncached: bool = False
+    quarantine: str | UnsetType = UNSET
+    withheld: tuple[Withheld, ...] | UnsetType = UNSET
+
+
+class TestsWithheld(Fact, frozen=True):
+    """The build is not to excuse these quarantined tests. It has yet to start."""
+
+    build: int
+    withheld: tuple[Withheld, ...]
 
 
 class JobPaths(Struct, frozen=True, gc=False):
@@ -548,6 +558,19 @@ class Drained(Fact, frozen=True):
     by: str = ""
 
 
+class Quarantined(Fact, frozen=True):
+    """It takes the place of any earlier order for that test."""
+
+    order: QuarantinedTest
+
+
+class Unquarantined(Fact, frozen=True):
+    order: QuarantinedTest
+    by: str = ""
+    # Its `until` has come, so this is nobody's new order.
+    expired: bool = False
+
+
 class ForcedOff(Fact, frozen=True):
     """Main has lost these commits. With each is the id of the first change that was approved after that."""
 
@@ -701,6 +724,9 @@ Record = (
     | PoolLost
     | PauseChanged
     | Drained
+    | Quarantined
+    | Unquarantined
+    | TestsWithheld
     | ForcedOff
     | MergesLost
     | MergesBack

@@ -15,6 +15,8 @@ from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.limits import MOST_PAUSES
 from tollgate.core.model import Approval, Change, Pause
 from tollgate.core.pause_wording import pauses_by_id
+from tollgate.core.quarantine.model import QuarantinedTest
+from tollgate.core.quarantine.orders import addition
 from tollgate.core.state import State
 
 
@@ -169,6 +171,17 @@ class Requests:
     def drain(self, now: float, machine: str, *, drained: bool, by: str = "") -> None:
         if drained != (machine in self._state.drained):
             self._write(r.Drained(now, machine, drained, by))
+
+    @fatal_errors
+    def quarantine(self, now: float, order: QuarantinedTest) -> None:
+        if record := addition(self._state, now, order):
+            self._write(record)
+
+    @fatal_errors
+    def unquarantine(self, now: float, test: str, by: str = "") -> None:
+        """A test that is not on the list is no error, so this is safe to repeat."""
+        if order := self._state.quarantine.tests.get(test):
+            self._write(r.Unquarantined(now, order, by))
 
 
 def queued_as(state: State, commit: str) -> Change | None:

@@ -21,6 +21,7 @@ from tollgate.core.model import (
     Pause,
     PauseKind,
 )
+from tollgate.core.quarantine.model import Quarantine
 from tollgate.core.records import FORMAT
 from tollgate.core.sides.model import SideTable
 from tollgate.core.thresholds import Thresholds
@@ -150,6 +151,7 @@ class State(Struct, kw_only=True, dict=True):
     # When the latest pauses that are over began and ended. They only explain waits.
     past_pauses: tuple[tuple[float, float], ...] = ()
     drained: set[str] = field(default_factory=set)
+    quarantine: Quarantine = field(default_factory=Quarantine)
     # As in the record of that name. No retry of an earlier change brings one back.
     forced_off: dict[str, int] = field(default_factory=dict)
     # The latest merged changes that main no longer has, as in `MergesLost`, and when it last lost any.

@@ -54,6 +54,7 @@ class Orders:
             ticket=replace(ticket_for(job, request), aliases=self._aliases),
             patience=dispatch.patience,
             focus=dispatch.focus if shard in self._focusing else None,
+            quarantined=dispatch.quarantined,
             prepare_seconds=self._config.cluster.prepare_seconds,
             log_bytes=self._config.retention.log_bytes_per_shard,
             precautions=self.precautions.of(job.name, dispatch.tree),

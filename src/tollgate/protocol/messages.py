@@ -123,6 +123,8 @@ class Start(Message, frozen=True, kw_only=True):
     log_bytes: int
     patience: int = 1
     focus: Focus | None = None
+    # The tests that the job may excuse.
+    quarantined: tuple[str, ...] = ()
     tenant: Tenant = Tenant()
     # What earlier builds lacked.
     precautions: tuple[str, ...] = ()

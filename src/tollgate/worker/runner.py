@@ -40,6 +40,8 @@ class Assignment(Struct, frozen=True, kw_only=True):
     # Like `build`, but no other gate or installation has the same.
     run: str = ""
     focus: Focus | None = None
+    # The tests whose failures the job may excuse.
+    quarantined: tuple[str, ...] = ()
     # What `Disturbed.lacked` has named in earlier builds.
     precautions: tuple[str, ...] = ()
 
@@ -50,6 +52,9 @@ class Verdict(Struct, frozen=True):
     test: str | None = None
     # Those of the tests in `Assignment.focus` that are known to have run and passed.
     confirmed: tuple[str, ...] = ()
+    # The places in `Assignment.quarantined` of the tests that are known to have passed, and to have failed.
+    quarantined_passes: tuple[int, ...] = ()
+    quarantined_failures: tuple[int, ...] = ()
 
 
 class Disturbed(Exception):

@@ -205,6 +205,7 @@ class Shard:
             lease_seconds=self._tether.lease_seconds,
             machine=host.machine,
             focus=order.focus,
+            quarantined=order.quarantined,
             precautions=order.precautions,
         )
         if order.is_rerun:
@@ -373,11 +374,19 @@ class Shard:
                 why = HUNG.format(seconds=watchdog.seconds, silence=hung_after)
             self.log.write(f"\n[tollgate: stopped {why}]\n".encode())
             return TimedOut(tree=tree, seconds=watchdog.seconds, silence=hung_after)
+        ended: Passed | Failed
         if verdict.passed:
-            silence = round(watchdog.longest_silence, 3)
-            return Passed(tree=tree, seconds=watchdog.seconds, silence=silence, confirmed=verdict.confirmed)
-        test = short_name(self._mask.name(verdict.test))
-        return Failed(tree=tree, seconds=watchdog.seconds, test=test, confirmed=verdict.confirmed)
+            ended = Passed(tree=tree, seconds=watchdog.seconds, silence=round(watchdog.longest_silence, 3))
+        else:
+            ended = Failed(
+                tree=tree, seconds=watchdog.seconds, test=short_name(self._mask.name(verdict.test))
+            )
+        return replace(
+            ended,
+            confirmed=verdict.confirmed,
+            quarantined_passes=verdict.quarantined_passes,
+            quarantined_failures=verdict.quarantined_failures,
+        )
 
 
 def _under_new_ids(first: Assignment) -> Assignment:

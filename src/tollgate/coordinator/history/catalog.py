@@ -258,7 +258,9 @@ def _add_builds(db: sqlite3.Connection, rows: Sequence[BuildRow], *, final: bool
         if (build := row.build).started_at is None:
             continue
         tree = _compared_as(row)
-        selection = zlib.crc32(msgspec.json.encode((build.job, build.base)))
+        # A pass that excused a test shows no flake of it.
+        excusing = build.quarantine, [each.test for each in build.withheld]
+        selection = zlib.crc32(msgspec.json.encode((build.job, build.base, excusing)))
         builds.append(
             (
                 *(build.id, final, build.change, build.kind, build.state, has_hung(build)),

@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from tollgate.api import schemas as views
+from tollgate.api.quarantine import QuarantineRequest, QuarantineView, TestName
 from tollgate.coordinator.service.gate_service import GateService
 from tollgate.coordinator.service.overview import Overview, overview
 from tollgate.core.ci_runs import CiRun
@@ -32,6 +33,10 @@ class Id(Parameters, frozen=True):
 
 class Name(Parameters, frozen=True):
     name: str
+
+
+class Test(Parameters, frozen=True):
+    test: TestName
 
 
 class Commit(Parameters, frozen=True):
@@ -85,7 +90,7 @@ class Route:
     summary: str
     rights: tuple[Right, ...]
     parameters: type[Parameters]
-    body: type[views.Request] | None
+    body: type[Struct] | None
     reply: type
     answer: Answer
     takes_caller: bool
@@ -278,8 +283,29 @@ async def get_trends(service: GateService, _: Parameters, __: None) -> object:
 
 @route("GET /v1/flakes", READ, views.Flakes)
 async def list_flakes(service: GateService, top: Top, _: None) -> object:
-    """The flaky tests, worst first."""
-    return await service.queries.flakes(top.limit)
+    """The flaky tests, worst first, with those that are quarantined and those that perhaps should be."""
+    return await service.quarantine.flakes(top.limit)
+
+
+@route("GET /v1/quarantine", READ, QuarantineView)
+async def list_quarantine(service: GateService, _: Parameters, __: None) -> object:
+    """The quarantined tests, and how each has fared since."""
+    return await service.quarantine.show()
+
+
+@route("POST /v1/quarantine", ADMIN, QuarantineView)
+async def quarantine(service: GateService, _: Parameters, body: QuarantineRequest, by: Caller) -> object:
+    """Quarantine a test, or replace its order. 200 once the origin has it. It voids no build.
+
+    409 under `[ci]`, or if main lacks one of its `files`.
+    """
+    return await service.quarantine.add(body, by)
+
+
+@route("DELETE /v1/quarantine", ADMIN, QuarantineView)
+async def unquarantine(service: GateService, query: Test, _: None, by: Caller) -> object:
+    """End a test's quarantine. 200 once the origin has that, and if it was not quarantined."""
+    return await service.quarantine.remove(query.test, by)
 
 
 @route("GET /v1/report", READ, views.Report)

@@ -36,6 +36,7 @@ from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.merging.dispatcher import Dispatcher
 from tollgate.coordinator.merging.job_choice import JobChoice
+from tollgate.coordinator.merging.quarantined import QuarantinedTests
 from tollgate.coordinator.merging.sides import SideMerges
 from tollgate.coordinator.merging.worker_executor import WorkerExecutor
 from tollgate.coordinator.restore.homes import home_of
@@ -47,6 +48,7 @@ from tollgate.coordinator.service.gate_service import GateService
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.late_requests import LateRequests
 from tollgate.coordinator.service.owners import Owners
+from tollgate.coordinator.service.quarantine import Quarantines
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.returns import Returns
 from tollgate.coordinator.service.views import Views
@@ -119,9 +121,14 @@ class Leader:
         self._mirror = mirror
         self._assembler = Assembler(engine, archive, mirror, context.merger, kept, config.queue.max_carry)
         self._outbox = mode.outbox(engine, archive, mirror, origin, lander_is_due)
-        self._dispatcher = Dispatcher(engine, context.merger, self._assembler, self.pool, self.publisher.has)
-        self._sides = SideMerges(config, engine, mirror, context.merger, self.pool, self._require_main)
         self._job_choice = JobChoice(engine, mirror, self._assembler)
+        self._quarantined = QuarantinedTests(engine, mirror, self._assembler)
+        self._dispatcher = Dispatcher(
+            engine, context.merger, self._assembler, self.pool, self.publisher.has, self._quarantined
+        )
+        self._sides = SideMerges(
+            config, engine, mirror, context.merger, self.pool, self._require_main, self._quarantined
+        )
         self._pins = pins = mode.pins(engine, mirror, origin, self._outbox, kept)
         self._takeover = mode.takeover(
             store,
@@ -265,7 +272,17 @@ class Leader:
             owners,
             commands,
         )
-        return GateService(approvals, commands, queries, pool.inbox if isinstance(pool, CiExecutor) else None)
+        quarantine = Quarantines(
+            engine,
+            guard,
+            history,
+            self._quarantined.missing_on_main,
+            commands.require_orders,
+            bool(config.ci),
+        )
+        return GateService(
+            approvals, commands, queries, quarantine, pool.inbox if isinstance(pool, CiExecutor) else None
+        )
 
     def _make_bridge(self, context: CoordinatorContext, term: Term) -> Bridge:
         config, tokens = context.config, context.tokens

@@ -15,6 +15,7 @@ from tollgate.base.errors import Unavailable
 from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.merging.assembler import RETRY_SECONDS, Assembler
 from tollgate.coordinator.merging.lanes import Lanes
+from tollgate.coordinator.merging.quarantined import QuarantinedTests
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Dispatch
 from tollgate.git.merge.merger import Merger
@@ -35,10 +36,12 @@ class Dispatcher:
         assembler: Assembler,
         executor: Executor,
         is_sent: Callable[[str], bool],
+        quarantined: QuarantinedTests,
     ) -> None:
         """`is_sent`: whether the next batch need not repeat this tree."""
         self._engine, self._state, self._is_sent = engine, engine.state, is_sent
         self._merger, self._assembler, self._executor = merger, assembler, executor
+        self._quarantined = quarantined
         # Both are by build. A build's later dispatch, as for a new priority, replaces its earlier one.
         self._due: dict[int, Dispatch] = {}
         self._ready: dict[int, ReadyBuild] = {}
@@ -86,6 +89,7 @@ class Dispatcher:
             if not assembler.give_up(build.candidate):
                 self._retry_later(dispatch)
         elif build.live:
+            dispatch = await self._quarantined.given_to(build, dispatch)
             return ReadyBuild(dispatch, build, *await assembler.diff_of(build, dispatch.tree))
         return None
 

@@ -11,6 +11,7 @@ import structlog
 from tollgate.base.config import Config, Job
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.coordinator.faults import Fault
+from tollgate.coordinator.merging.quarantined import QuarantinedTests
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Dispatch, PrepareSide
 from tollgate.core.sides.model import Side
@@ -36,9 +37,11 @@ class SideMerges:
         merger: Merger,
         executor: Executor,
         main: Callable[[], Main],
+        quarantined: QuarantinedTests,
     ) -> None:
         self._config, self._engine, self._table = config, engine, engine.state.sides
         self._mirror, self._merger, self._executor, self._main = mirror, merger, executor, main
+        self._quarantined = quarantined
         self._to_do = asyncio.Queue[PrepareSide | Dispatch]()
         # By side build. The mirror keeps a merge for as long as it is held.
         self._merged: dict[int, Merged] = {}
@@ -111,4 +114,5 @@ class SideMerges:
         if not (merged and merged.generation == self._mirror.generation):
             raise TollgateError("the leader's mirror was rebuilt")
         if run:
+            dispatch = await self._quarantined.given_to_side(run.base, dispatch)
             await self._executor.start([ReadyBuild(dispatch, run, (run.base,))], [])

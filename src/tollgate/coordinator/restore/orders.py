@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tollgate.core import records as r
 from tollgate.core.model import Change, Pause
+from tollgate.core.quarantine import orders as quarantine_orders
 from tollgate.core.state import State
 from tollgate.git.origin.fence import Freeze, Orders, Promotion
 from tollgate.migrate import term
@@ -26,6 +27,7 @@ def orders_of(state: State) -> Orders:
         state.forced_off,
         state.main,
         tuple(freezes),
+        tuple(state.quarantine.tests.values()),
     )
 
 
@@ -70,6 +72,7 @@ def catching_up(state: State, told: Orders, now: float, time_of_day: float) -> I
     if told.index <= (own := orders_of(state)).index:
         return
     yield from _catching_up_pauses(state, told.freezes, now, time_of_day)
+    yield from quarantine_orders.catching_up(state, told.quarantined, now, time_of_day)
     for machine in sorted({*told.drained} ^ {*own.drained}):
         yield r.Drained(now, machine, machine not in own.drained)
     if told.forced_off != own.forced_off:

@@ -122,7 +122,7 @@ class Commands:
         async with self._guard.changing():
             change = await self._guard.settled_change(id)
             await self._between_landings(lambda: self._promote(change, urgent, by))
-            await self._require_orders()
+            await self.require_orders()
             return self._views.change(change)
 
     def _promote(self, change: Change, urgent: bool, by: Caller) -> None:
@@ -164,7 +164,7 @@ class Commands:
                 async with asyncio.timeout(LANDING_SECONDS):
                     if pause in state.pauses and state.landing and not self._lander.call_off_landing():
                         await self._lander.outcome_known.wait()
-            await self._require_orders()
+            await self.require_orders()
             return replace(self._views.status(), pause_id=pause.id)
 
     async def resume(
@@ -183,7 +183,7 @@ class Commands:
                 raise
             if confirm:
                 self._pins.sweep_soon()
-            await self._require_orders()
+            await self.require_orders()
             return self._views.status()
 
     async def take_over(self, by: Caller = THE_GATE) -> Status:
@@ -204,12 +204,12 @@ class Commands:
                 require_date(by, f"it would end the drain of {machine!r}")
             self._engine.request(Requests.drain, machine, drained=drained, by=by.name)
             await self._until_all_know_drains()
-            await self._require_orders()
+            await self.require_orders()
 
     def hold(self, changes: Mapping[int, str], outage: str) -> None:
         self._engine.submit(lambda gate, _: gate.pauses.forge_answered(changes, outage))
 
-    async def _require_orders(self) -> None:
+    async def require_orders(self) -> None:
         await self._telling_of_a_push(self._pins.outbox.require_orders())
 
     async def _telling_of_a_push(self, confirmation: Awaitable[None]) -> None:

@@ -20,7 +20,7 @@ from tollgate.store.interface import Store, Term
 class ServiceForForge:
     def __init__(self, service: GateService, state: State) -> None:
         self._state = state
-        approvals, commands, queries, _ = service
+        approvals, commands, queries, *_ = service
         self.approve_pull_request = approvals.approve_pull_request
         self.pulls_due, self.stop_waiting = approvals.places.pulls_due, approvals.places.stop_waiting
         self.withdraw, self.hold = commands.withdraw, commands.hold

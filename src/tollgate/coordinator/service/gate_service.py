@@ -6,6 +6,7 @@ from tollgate.base.errors import NotFound
 from tollgate.ci.inbox import Inbox
 from tollgate.coordinator.service.approvals import Approvals
 from tollgate.coordinator.service.commands import Commands
+from tollgate.coordinator.service.quarantine import Quarantines
 from tollgate.coordinator.service.queries import Queries
 
 
@@ -13,6 +14,7 @@ class GateService(NamedTuple):
     approvals: Approvals
     commands: Commands
     queries: Queries
+    quarantine: Quarantines
     inbox: Inbox | None
 
     def require_inbox(self) -> Inbox:

@@ -23,6 +23,7 @@ _COULD_UNDO: dict[str, tuple[type[r.Fact], ...]] = {
     "pause": (r.Resumed, r.PauseCancelled),
     "resume": (r.Paused,),
     "drain": (r.Drained,),
+    "quarantine": (r.Quarantined, r.Unquarantined),
     # A gate that has been replaced begins a new term, which outdates it too.
     "take-over": (r.Restored,),
 }
@@ -33,6 +34,7 @@ _ORDERS: dict[str, type[r.Fact]] = {
     "pause": r.Paused,
     "resume": r.Resumed,
     "drain": r.Drained,
+    "quarantine": r.Quarantined,
 }
 
 

@@ -14,7 +14,6 @@ from tollgate.api.schemas import (
     ChangePage,
     ChangeView,
     EventPage,
-    Flakes,
     Report,
     Status,
     Story,
@@ -152,10 +151,6 @@ class Queries:
         archived = await self._archive.changes([id for id in state.unsaved if id not in state.changes])
         changes = [state.changes[id] for id in state.unsaved if id in state.changes]
         return changes + [each for each in archived if each.id in state.unsaved]
-
-    async def flakes(self, limit: int) -> Flakes:
-        async with self._guard.confirmed():
-            return await self._history.flakes(limit)
 
     async def report(self, days: int, limit: int) -> Report:
         async with self._guard.confirmed():

@@ -244,4 +244,6 @@ def describe_build(config: Config, row: BuildRow) -> BuildView:
         shards=shards,
         skipped_jobs=[name for name in dict.fromkeys(names[each] for each in build.skipped) if name],
         ci=build.ci,
+        quarantine=build.quarantine,
+        withheld=build.withheld,
     )

@@ -5,6 +5,7 @@ from typing import Self
 
 from msgspec import Struct
 
+from tollgate.api.schemas import QuarantineNotice
 from tollgate.base.config import WebhookEvent
 from tollgate.core import records as r
 from tollgate.core.model import Landing, Pause
@@ -14,6 +15,7 @@ from tollgate.core.state import State
 _NEWSWORTHY = (
     *(r.LandingIntended, r.Landed, r.Arrived, r.Rejected, r.Withdrawn, r.Recovered),
     *(r.Upheld, r.Lapsed, r.Overturned, r.Paused, r.Resumed, r.PauseChanged),
+    *(r.Quarantined, r.Unquarantined),
 )
 # A pause of the gate's own is news once it has lasted this long.
 LASTING_SECONDS = 10.0
@@ -38,6 +40,7 @@ class Item(Struct, frozen=True, omit_defaults=True):
     is_inherited: bool = False
     # The notice's id goes by when the pause began. Releases up to 0.5.0 may have sent it under another.
     is_dated: bool = False
+    quarantine: QuarantineNotice | None = None
 
 
 class News(Struct):
@@ -100,6 +103,8 @@ class News(Struct):
                 yield from self._end(ended, record.at)
             case r.PauseChanged():
                 yield from self._follow(index, record)
+            case r.Quarantined() | r.Unquarantined():
+                yield _of_quarantine(record)
 
     def _overturn(self, at: float, change: int) -> Item:
         self.lapsed = [id for id in self.lapsed if id != change]
@@ -141,6 +146,15 @@ class News(Struct):
                 is_inherited=is_inherited,
                 is_dated=pause.kind != "admin",
             )
+
+
+def _of_quarantine(record: r.Quarantined | r.Unquarantined) -> Item:
+    order = record.order
+    told = QuarantineNotice(test=order.test, reason=order.reason, until=order.until, by=order.by)
+    if isinstance(record, r.Quarantined):
+        return Item("quarantined", record.at, quarantine=told)
+    told.by, told.expired = record.by, record.expired
+    return Item("unquarantined", record.at, quarantine=told)
 
 
 def _own_changes(landing: Landing) -> list[int]:

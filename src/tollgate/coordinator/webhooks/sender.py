@@ -107,14 +107,18 @@ class Sender:
             at=item.at,
             gate=config.gate,
             branch=config.repo.branch,
-            url=f"{config.dashboard_url.rstrip('/')}/#/" + (f"changes/{change.id}" if change else ""),
+            url=f"{config.dashboard_url.rstrip('/')}/#/"
+            + (f"changes/{change.id}" if change else "flakes" if item.quarantine else ""),
             change=change,
             pause=PauseView.of(item.pause, item.pause.detail, item.event == "paused") if item.pause else None,
             still_paused=item.still_paused if item.event == "resumed" else None,
+            quarantine=item.quarantine,
         )
 
 
 def _subject(item: Item) -> str:
+    if item.quarantine:
+        return hashlib.sha256(f"{item.at} {item.quarantine}".encode()).hexdigest()[:16]
     if not item.pause:
         return str(item.change)
     return f"{item.pause.id}-inherited" if item.is_inherited else str(item.pause.id)

@@ -46,6 +46,10 @@ def _headline(notice: Notice) -> str:
         return f"Change {notice.change.id} failed, which is {NOT_CONFIRMED}"
     if notice.change:
         return f"Change {notice.change.id} {'was ' * (notice.event == 'withdrawn')}{notice.event}"
+    if notice.quarantine and notice.event == "quarantined":
+        return "A test is quarantined"
+    if notice.quarantine:
+        return "A test's quarantine has " + ("expired" if notice.quarantine.expired else "been ended")
     if notice.event == "paused":
         return "Merging is paused"
     return "A pause has ended, but another holds" if notice.still_paused else "A pause has ended"
@@ -56,6 +60,9 @@ def _details(notice: Notice) -> list[str | None]:
     if change := notice.change:
         verdict = None if notice.event == "merged" else _line(change.verdict, MOST_OF_A_VERDICT)
         return [_line(change.title), _line(change.author), verdict, where]
+    if told := notice.quarantine:
+        lasts = f"until {moment(told.until)}" if notice.event == "quarantined" else None
+        return [_line(told.test), _line(told.reason), told.by and _line(f"by {told.by}"), lasts, where]
     assert notice.pause
     by, until = notice.pause.by, notice.pause.until if notice.event == "paused" else None
     set_by = by and _line(f"set by {by}")

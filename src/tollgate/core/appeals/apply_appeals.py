@@ -3,6 +3,7 @@
 from tollgate.core import records as r
 from tollgate.core.appeals.model import RUN_REASONS, Appeal, is_returnable, names_of
 from tollgate.core.model import Build, Candidate, Change
+from tollgate.core.quarantine.lists import has_verdicts_list
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.passes_owed import NOTHING_OWED
@@ -29,6 +30,7 @@ def open_for(state: State, change: Change, verdict: Build | None, tree: str | No
                 tree=tree, base=verdict.base, job=verdict.job, shards=verdict.shards, rounds=rounds
             )
             appeal.skipped, appeal.is_won = verdict.skipped, bool(change.lapsed)
+            appeal.quarantine, appeal.withheld = verdict.quarantine, verdict.withheld
             if verdict.id in state.builds:
                 appeal.patience = state.candidates[verdict.candidate].patience
                 if change.confirmation == "pending":
@@ -47,6 +49,7 @@ def _keep_builds(state: State, suspect: Candidate, appeal: Appeal) -> None:
 
 def _opens_a_round(state: State, appeal: Appeal, build: Build) -> bool:
     is_alike = not state.selects_tests or (build.base, build.skipped) == (appeal.base, appeal.skipped)
+    is_alike = is_alike and has_verdicts_list(build, appeal, build.subject or build.change or 0)
     return is_alike and build.job_kind == "chain" and _has_passed(state, appeal, build)
 
 

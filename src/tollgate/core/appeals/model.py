@@ -16,6 +16,7 @@ reaches 11 under once in 199, however many builds and rounds there are. See jour
 from msgspec import Struct, field
 
 from tollgate.core.model import Change
+from tollgate.core.quarantine.model import Withheld
 from tollgate.core.thresholds import Thresholds
 
 # The verdicts that rest on runs of a job, which trouble outside the tree can fail.
@@ -33,6 +34,8 @@ class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
     shards: int = 0
     skipped: tuple[int, ...] = ()
     patience: int = 1
+    quarantine: str = ""
+    withheld: tuple[Withheld, ...] = ()
     # While the verdict is pending: the candidate with the proof's first builds, unless a restore lost it.
     suspect: int | None = None
     # When each round that is left may begin. The first may be under way.

@@ -10,6 +10,7 @@ from tollgate.base.wording import JOBS_EDITED
 from tollgate.core import records as r
 from tollgate.core.appeals.model import Appeal
 from tollgate.core.model import Build, Change, Purpose
+from tollgate.core.quarantine.lists import has_verdicts_list
 from tollgate.core.stalls import usual_run_seconds
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, proof
@@ -66,6 +67,8 @@ class PendingProof:
         self._failed = [each for each in self._order.failures if not each.is_uncached]
 
     def _has_the_same_diff(self, build: Build) -> bool:
+        if not has_verdicts_list(build, self._appeal, self._change.id):
+            return False
         return not self._state.selects_tests or (
             build.base == self._appeal.base and (not build.is_scoped or build.skipped == self._appeal.skipped)
         )

@@ -9,7 +9,7 @@ import math
 from itertools import islice
 
 from tollgate.base.config import Config
-from tollgate.base.wording import JOBS_EDITED
+from tollgate.base.wording import JOBS_EDITED, LIST_LOST
 from tollgate.core import records as r
 from tollgate.core.appeals.model import Appeal, is_returnable
 from tollgate.core.appeals.pending import overdue_at, overdue_verdicts
@@ -19,6 +19,7 @@ from tollgate.core.effects import Assemble
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import Build, Probe, Purpose
 from tollgate.core.planner import SIDE_BY_SIDE_FROM
+from tollgate.core.quarantine.lists import with_list_of
 from tollgate.core.stalls import usual_run_seconds
 from tollgate.core.verdicts.partner_search import LAST, RESERVE
 
@@ -67,7 +68,7 @@ class Rebuilds:
         # The changes whose round has begun, and that may lack builds. Those that have passed once come first.
         self._trying: dict[int, None] = {}
         self._opening: dict[int, None] = {}
-        # The changes that failed under other jobs, so that no build could overturn their verdicts.
+        # The changes that failed under other jobs, or a list that is lost, so no build can repeat theirs.
         self._outdated: list[int] = []
         self._drop_at = 0.0
         self._state.indexes.stirred_appeals.update(self._state.appeals, self._live)
@@ -118,7 +119,8 @@ class Rebuilds:
 
     def _drop_outdated(self) -> None:
         for id in self._outdated[-MOST_DROPS:]:
-            self.give_up(id, JOBS_EDITED)
+            appeal = self._state.appeals.get(id)
+            self.give_up(id, LIST_LOST if appeal and appeal.job == self._state.job else JOBS_EDITED)
         del self._outdated[-MOST_DROPS:]
         self._drop_at = self._ledger.now + 1
 
@@ -263,27 +265,29 @@ class Rebuilds:
     def _start(self, id: int, purpose: Purpose) -> None:
         state, ledger = self._state, self._ledger
         change, appeal = state.changes[id], state.appeals[id]
+        if not state.quarantine.knows(appeal.quarantine):
+            self._outdated.append(id)
+            return
         candidate, build, is_control = state.next_candidate, state.next_build, purpose == "proof_control"
         probe = Probe(
             0, change.failed_on, also_selects=change.commit if is_control else None, is_bare=is_control
         )
         ledger.write(r.Extended(ledger.now, candidate, state.root_id, id, probe=probe))
-        ledger.write(
-            r.Planned(
-                at=ledger.now,
-                build=build,
-                kind="scout",
-                candidate=candidate,
-                base=appeal.base,
-                job=appeal.job,
-                shards=appeal.shards,
-                fail_fast=True,
-                priority=0 if id in self._overdue else LAST + 1,
-                why=WHY[purpose],
-                purpose=purpose,
-                is_uncached=is_control or appeal.opening is not None,
-            )
+        planned = r.Planned(
+            at=ledger.now,
+            build=build,
+            kind="scout",
+            candidate=candidate,
+            base=appeal.base,
+            job=appeal.job,
+            shards=appeal.shards,
+            fail_fast=True,
+            priority=0 if id in self._overdue else LAST + 1,
+            why=WHY[purpose],
+            purpose=purpose,
+            is_uncached=is_control or appeal.opening is not None,
         )
+        ledger.write(with_list_of(appeal, planned, without=id if is_control else None))
         ledger.effects.append(Assemble(candidate))
         self._live.setdefault(id, []).append(state.builds[build])
         self._held += appeal.shards

@@ -60,12 +60,22 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
             # What made it a suspect only repeats the verdict, unless it is about a partner.
             said = said if because_of else ()
             facts = [f"{_failure(build)}, on exactly what had landed ahead of it.{_repeats(state, build)}"]
+            facts += _not_excused(change, build)
             if change.control:
                 facts.append(f"Build {change.control} passed without it.")
                 facts.append(NOT_CHECKED)
     others = tuple(dict.fromkeys(id for id in because_of if id != change.id))
     sentences = tuple(dict.fromkeys(text[:MOST_CHARACTERS] for text in (*facts, *said)))
     return others[:MOST_CAUSES], sentences[:MOST_SENTENCES]
+
+
+def _not_excused(change: Change, build: Build) -> list[str]:
+    edited = (each.test for each in build.withheld if each.change == change.id)
+    return [
+        f"{test} is quarantined, but this change edits its file: it must pass, or be skipped or deleted."
+        for test in edited
+        if not build.named_at or any(name.startswith(test) for name in build.named_at)
+    ][:1]
 
 
 def _failed_parents(state: State, change: Change) -> list[int]:

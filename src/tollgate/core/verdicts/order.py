@@ -15,6 +15,7 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from tollgate.core.model import Build, Candidate
+from tollgate.core.quarantine.lists import has_todays_list
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.tally import failed_alike
@@ -49,8 +50,9 @@ class Order:
     @staticmethod
     def of(state: State, suspect: Candidate) -> "Order":
         own = [each for each in state.builds_of(suspect) if each.kind != "main"]
-        without = controls.of(state, suspect)
-        return Order(state, [*state.chain_builds(suspect)], without, own)
+        without = [each for each in controls.of(state, suspect) if has_todays_list(state, each)]
+        tries = [each for each in state.chain_builds(suspect) if has_todays_list(state, each)]
+        return Order(state, tries, without, own)
 
     def failed_alike(self, controls: Iterable[Build]) -> list[Build]:
         return failed_alike(controls, self.failures, self.state.flaky_tests)

@@ -15,6 +15,7 @@ from tollgate.core.effects import Assemble, ListLanded
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import Build, Change, LandedWork, Probe
 from tollgate.core.planner import Planner
+from tollgate.core.quarantine.lists import with_list_of
 from tollgate.core.state import State
 from tollgate.core.verdicts.bisection import Bisection, Outcome, Wanted
 
@@ -163,24 +164,23 @@ class PartnerSearch:
         # The diff keeps the changes that the failed build's had, since any of them may select the test.
         base = next((each.before for each in landed[: wanted.point] if each.change in in_verdict), probe.onto)
         ledger.write(r.Extended(ledger.now, candidate, state.root_id, search.change.id, probe=probe))
-        ledger.write(
-            r.Planned(
-                at=ledger.now,
-                build=build,
-                kind="scout",
-                candidate=candidate,
-                base=base,
-                job=state.job,
-                shards=verdict.shards,
-                fail_fast=True,
-                priority=LAST,
-                why="It runs the failed commit's tests without it"
-                if wanted.is_bare
-                else _why(landed, wanted.point),
-                only=only,
-                purpose="partner",
-            )
+        planned = r.Planned(
+            at=ledger.now,
+            build=build,
+            kind="scout",
+            candidate=candidate,
+            base=base,
+            job=state.job,
+            shards=verdict.shards,
+            fail_fast=True,
+            priority=LAST,
+            why="It runs the failed commit's tests without it"
+            if wanted.is_bare
+            else _why(landed, wanted.point),
+            only=only,
+            purpose="partner",
         )
+        ledger.write(with_list_of(verdict, planned, without=search.change.id if wanted.is_bare else None))
         ledger.effects.append(Assemble(candidate))
         return state.builds[build]
 

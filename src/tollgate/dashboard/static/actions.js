@@ -1,6 +1,6 @@
 // What people can ask of the gate from a page. A button names its action, and a dialog confirms it.
 
-import { ApiError, send, token } from "./api.js";
+import { ApiError, query, send, token } from "./api.js";
 import { h, patch } from "./dom.js";
 import { sentence } from "./format.js";
 import { changeUrl } from "./parts.js";
@@ -24,7 +24,7 @@ const ACTIONS = {
     fields: h("label", {}, h("input", { type: "checkbox", name: "urgent" }), "Urgent: let it land during an admin's pause"),
     run: ({ urgent }) => send("POST", `changes/${id}/promote`, { urgent: Boolean(urgent) }).then(() => []),
   }),
-  retry: (id, key = newKey()) => ({
+  retry: (id, _, key = newKey()) => ({
     question: `Retry change ${id}?`,
     about: "Its commit goes to the back of the queue, with its failed parents and the changes that failed because of it. Any that are still queued, and bound to fail, are withdrawn and approved again.",
     async run() {
@@ -33,7 +33,7 @@ const ACTIONS = {
       return skipped;
     },
   }),
-  pause: (_, key = newKey()) => ({
+  pause: (_, __, key = newKey()) => ({
     question: "Pause merging?",
     about: "Approvals and builds go on, but only urgent changes land. The times are in your own time zone.",
     fields: [
@@ -42,6 +42,23 @@ const ACTIONS = {
       field("Until (it is resumed, if left empty)", { name: "until", type: "datetime-local" }),
     ],
     run: ({ reason, from, until }) => send("POST", "pause", { reason, key, from: unixTime(from), until: unixTime(until) }).then(() => []),
+  }),
+  quarantine: (_, test) => ({
+    question: test ? "Quarantine this test?" : "Quarantine a test?",
+    about: "Builds that are planned from now on may excuse its failures, unless they hold an edit of its own file. Running builds go on as they are.",
+    fields: [
+      !test && field("Test, as a job names it", { name: "name", required: "", maxlength: 300 }),
+      field("Reason", { name: "reason", required: "", pattern: ".*\\S.*", title: "Say why, in more than spaces", maxlength: 300 }),
+      field("Until (in two weeks, if left empty)", { name: "until", type: "datetime-local" }),
+      field("Its file or folder (if its name does not say)", { name: "file", maxlength: 300 }),
+    ],
+    run: ({ name, reason, until, file }) =>
+      send("POST", "quarantine", { test: test ?? name.trim(), reason, until: unixTime(until), files: file.trim() ? [file.trim()] : [] }).then(() => []),
+  }),
+  unquarantine: (_, test) => ({
+    question: "End this test's quarantine?",
+    about: "Its failures count again in the builds that are planned from now on.",
+    run: () => send("DELETE", `quarantine${query({ test })}`).then(() => []),
   }),
   resume: (id) => ({
     question: `End pause ${id}?`,
@@ -58,7 +75,7 @@ export const actionButton = (action, id, subject, label = sentence(action)) => h
 
 function ask(button, onDone) {
   const { action, id, subject } = button.dataset;
-  const { question, about, fields, run } = ACTIONS[action](Number(id));
+  const { question, about, fields, run } = ACTIONS[action](Number(id), subject);
   const gate = document.getElementById("gate").dataset.name;
   const [trouble, back, confirm] = [h("div", { role: "alert", hidden: "" }), h("button", { type: "button" }, "Close"), h("button.primary", {}, button.textContent.replace("…", ""))];
   const form = h("form.stack", {}, gate && h("p.dim", {}, `Gate ${gate}`), h("h2", { id: "question" }, question), subject && h("p", {}, h("b", {}, h("bdi", {}, subject))), h("p", {}, about), fields, trouble, h("div.actions", {}, back, confirm));

@@ -87,6 +87,7 @@ function describe(build, excused) {
       "Jobs that its diff did not call for": several(build.skipped_jobs ?? [], MOST_TESTS, code),
       Ran: runTime(build),
       [tests.length > 1 ? "Failing tests" : "Failing test"]: several(tests, MOST_TESTS, code),
+      "Quarantined, but not excused": several(build.withheld, MOST_TESTS, ({ test, change }) => [code(test), change > 0 && [" (change ", changeLink(change), " edits its file)"]]),
       "Why it was built": build.why && linked(build.why),
       Note: build.note && linked(build.note),
       Conflicts: several(build.conflicts, MOST_CONFLICTS, code),

@@ -10,6 +10,7 @@ from typing import Final, Literal
 import msgspec
 from msgspec import Struct, field
 
+from tollgate.core.quarantine.model import QuarantinedTest
 from tollgate.git.mirror import squash_history as history
 from tollgate.git.mirror.mirror import FENCE, Mirror
 from tollgate.git.mirror.remote import OriginDown
@@ -78,6 +79,7 @@ class Orders(Struct, frozen=True, omit_defaults=True):
     # Main as the gate knew it, until a landing follows. It shows what main lost while no leader ran.
     main: str = ""
     more_freezes: tuple[Freeze, ...] = ()
+    quarantined: tuple[QuarantinedTest, ...] = ()
 
     @property
     def freezes(self) -> tuple[Freeze, ...]:

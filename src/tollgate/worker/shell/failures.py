@@ -3,7 +3,7 @@
 import contextlib
 import re
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import regex
@@ -12,6 +12,7 @@ from lxml import etree
 from tollgate.base.config import Job
 from tollgate.core.model import Focus
 from tollgate.worker.shell.presets import PRESETS, Preset, Pytest
+from tollgate.worker.shell.quarantine import EXCUSED_LINE, QuarantinedResults
 
 LONGEST_LINE_BYTES = 4096
 LARGEST_REPORT_BYTES = 64 * 2**20
@@ -52,7 +53,13 @@ class LimitedPattern:
 class FailureWatch:
     """Reads each line of a job's output, without its colours and cut to a bounded length."""
 
-    def __init__(self, job: Job, report: Callable[[str], None], focus: Focus | None = None) -> None:
+    def __init__(
+        self,
+        job: Job,
+        report: Callable[[str], None],
+        focus: Focus | None = None,
+        quarantined: Sequence[str] = (),
+    ) -> None:
         self.preset = PRESETS[job.test_output]() if job.test_output else None
         # The last that was named. A job goes on after a failure that it tolerates or retries, and ends with
         # one that counts.
@@ -64,6 +71,9 @@ class FailureWatch:
         self._report = report
         self.report_long_test: Callable[[float], None] = lambda seconds: None
         self._partial = b""
+        self.quarantined = QuarantinedResults(quarantined)
+        # A quarantined test was probably excused, so it is the `broken_test` only if no other is named.
+        self._has_named_another = False
         # By test that it was asked for: whether that has passed. One failure outweighs any passes.
         self._asked: dict[str, bool | None] = dict.fromkeys(focus.tests if focus else ())
 
@@ -77,7 +87,9 @@ class FailureWatch:
 
     def feed(self, data: bytes) -> None:
         """Empty `data` is the end of the output."""
-        if not (self.preset or self._test_pattern or self._failure_pattern or self._asked):
+        if not (
+            self.preset or self._test_pattern or self._failure_pattern or self._asked or self.quarantined
+        ):
             return
         *lines, partial = (self._partial + data).split(b"\n")
         self._partial = partial[:LONGEST_LINE_BYTES] + partial[LONGEST_LINE_BYTES:][-LONGEST_LINE_BYTES:]
@@ -91,13 +103,21 @@ class FailureWatch:
             # A tool's own words may follow a test's output that had no newline.
             names = list(map(self.preset.name_in_line, _drawings(_plain(line[-LONGEST_LINE_BYTES:]))))
         for test in filter(None, names):
-            self.broken_test = self.broken_test if self.failed else test
-            self._report(test)
+            if not self.quarantined.note(test, has_passed=False):
+                self.broken_test, self._has_named_another = self.broken_test if self.failed else test, True
+                self._report(test)
+            elif not (self._has_named_another or self.failed):
+                self.broken_test = test
             if test in self._asked:
                 self._asked[test] = False
-        for test in filter(None, map(self._passed_in, _drawings(start))) if self._asked else ():
+        for test in (
+            filter(None, map(self._passed_in, _drawings(start))) if self._asked or self.quarantined else ()
+        ):
+            self.quarantined.note(test, has_passed=True)
             if self._asked.get(test, False) is None:
                 self._asked[test] = True
+        if start.startswith(EXCUSED_LINE):
+            self.quarantined.note(start.removeprefix(EXCUSED_LINE), has_passed=False)
         if running := RUNNING_LINE.match(start) or (self.preset and self.preset.running_in_line(start)):
             self.report_long_test(float(running[1]))
         if self._failure_pattern and not self.failed and (match := self._failure_pattern.search(start)):

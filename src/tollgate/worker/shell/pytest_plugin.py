@@ -1,4 +1,4 @@
-"""A pytest plugin that prints each failed test's name at once, and runs the tests that the gate asks for.
+"""A pytest plugin that names failed tests at once, runs those that are asked for, and excuses some.
 
 It runs in the job's Python, of any age. It goes on the job's PYTHONPATH in a wheel, where pytest finds it by
 an entry point. Unlike an option in PYTEST_ADDOPTS, that breaks nothing when a job sets its own path, and adds
@@ -8,6 +8,7 @@ nothing to `--collect-only`.
 import os
 import sys
 import time
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -42,6 +43,9 @@ def pytest_configure(config: Any) -> None:
     if _is_outermost(config) and not config.option.collectonly:
         config.pluginmanager.register(FailurePrinter(config))
         config.pluginmanager.register(LongTests(config))
+        quarantined = _quarantined()
+        if quarantined:
+            config.pluginmanager.register(Quarantine(config, quarantined))
         only, first = os.environ.get("TOLLGATE_ONLY_TESTS", ""), os.environ.get("TOLLGATE_FIRST_TESTS", "")
         if only or first:
             config.pluginmanager.register(Focus(config, (only or first).split("\n"), then_rest=not only))
@@ -88,6 +92,56 @@ class LongTests:
         # A test that kills its process has no teardown.
         if report.when == "teardown" or report.outcome != "passed":
             self._began.pop(report.nodeid, None)
+
+
+def _quarantined() -> "set[str]":
+    try:
+        return set(Path(os.environ.get("TOLLGATE_QUARANTINE", "")).read_text("utf-8").split("\n")) - {""}
+    except OSError:
+        return set()
+
+
+class Quarantine:
+    """Such a test runs, and its failure counts as an expected one. A name may be a file's or a class's."""
+
+    def __init__(self, config: Any, names: "set[str]") -> None:
+        self._config, self._names = config, names
+        self._files = {name.partition("::")[0] for name in names}
+
+    def _names_of(self, test: str) -> "list[str]":
+        if test.partition("::")[0] not in self._files:
+            return []
+        return [name for name in self._names if test == name or test.startswith((name + "::", name + "["))]
+
+    @pytest.hookimpl(hookwrapper=True, tryfirst=True)
+    def pytest_runtest_makereport(self, item: Any) -> Any:
+        report = (yield).get_result()
+        # A teardown also ends the fixtures that other tests have shared, so its errors are never excused.
+        if (
+            report.failed
+            and report.when != "teardown"
+            and self._names_of(item.nodeid)
+            and _is_at_its_path(item)
+        ):
+            report.tollgate_excused = str(report.longrepr)
+            report.outcome, report.wasxfail = "skipped", "quarantined by Tollgate"
+
+    def pytest_runtest_logreport(self, report: Any) -> None:
+        excused = getattr(report, "tollgate_excused", None)
+        for name in self._names_of(report.nodeid):
+            if excused is not None:
+                _say(self._config, "EXCUSED", name)
+            elif report.when == "call" and report.passed and not hasattr(report, "context"):
+                _say(self._config, "PASSED", name)
+        if excused:
+            _say(self._config, "|", excused.replace("\n", "\n[tollgate] | "))
+
+
+def _is_at_its_path(item: Any) -> bool:
+    """The gate watches the file that the name gives. Behind a link, an edit would go unseen."""
+    named = Path(item.nodeid.partition("::")[0].rpartition("../")[2]).parts
+    real = Path(str(getattr(item, "path", None) or item.fspath)).resolve()
+    return real.parts[-len(named) :] == named
 
 
 class Focus:

@@ -23,8 +23,9 @@ from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, LogS
 from tollgate.worker.sandbox.home import home_of
 from tollgate.worker.sandbox.host_lock import HostLock
 from tollgate.worker.sandbox.sandbox import Launch, Sandbox
-from tollgate.worker.shell import focus, reaper
+from tollgate.worker.shell import focus, quarantine, reaper
 from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
+from tollgate.worker.shell.presets import Pytest
 from tollgate.worker.shell.process import JobProcess
 from tollgate.worker.shell.result_caches import SHORT_RUN, ShortRunSigns, expire_go_results, switches
 from tollgate.worker.shell.room import RoomWatch
@@ -194,7 +195,9 @@ class ShellRunner(Runner):
         began = self._running_flag.stat().st_mtime
         # Started and ended in a task of its own, so that no cancellation can land half way through either.
         stop = asyncio.Event()
-        watch = FailureWatch(self.assignment.job, self.report_failure, self._focus)
+        watch = FailureWatch(
+            self.assignment.job, self.report_failure, self._focus, self.assignment.quarantined
+        )
         watch.report_long_test = self.report_long_test
         job = asyncio.create_task(self._launch_job(log, watch, stop))
         try:
@@ -209,13 +212,16 @@ class ShellRunner(Runner):
                 job.exception()
         if watch.gave_up:
             log(SLOW_PATTERN)
+        fared = watch.quarantined.places(has_passed=True), watch.quarantined.places(has_passed=False)
         if passed:
-            return Verdict(True, None, watch.confirmed)
+            return Verdict(True, None, watch.confirmed, *fared)
         if watch.broken_test or not (reports := self.assignment.job.junit):
-            return Verdict(False, watch.broken_test, watch.confirmed)
+            return Verdict(False, watch.broken_test, watch.confirmed, *fared)
         return Verdict(
             False,
             await asyncio.to_thread(broken_test_in_reports, self._checkout, reports, watch.preset, began),
+            (),
+            *fared,
         )
 
     async def _launch_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
@@ -230,8 +236,10 @@ class ShellRunner(Runner):
         assert job, "a job runs in its turn"
         # Test runners go by CI to refuse a stray `test.only` or a missing snapshot.
         environment = {"CI": "true"} | self.sandbox.environment() | self._variables(launch.checkout)
-        if watch.preset:
-            environment = watch.preset.adapt(environment, self._checkout, launch.checkout)
+        environment |= quarantine.write_list(self.assignment.quarantined, self._checkout, launch.checkout)
+        preset = Pytest() if quarantine.names_a_python_test(self.assignment.quarantined) else watch.preset
+        if preset:
+            environment = preset.adapt(environment, self._checkout, launch.checkout)
         files = ToolFiles(launch, environment, self.sandbox.user, self._checkout)
         first = focus.switches(self._focus, self.assignment.job.test_output, files) + self._check
         # The sandbox may hide the worker's temporary folder.

@@ -1,0 +1,1 @@
+"""Tests whose failures an admin has told jobs to excuse. See journal/quarantine.md."""
