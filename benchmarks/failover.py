@@ -5,7 +5,8 @@
 It runs real processes, with etcd and fake jobs. Merging is paused until the moment of the kill, with a pass
 waiting, so that a merge is due at once. Builds keep ending, and one more change is approved just then.
 The limit for the first build and the first merge is the lease. Each kill prints one line of JSON, with the
-seconds from the kill to the first record of each kind.
+seconds from the kill to the first record of each kind. The core starts a few builds without the policy, so
+`flowing` is the time until a hundred have started.
 """
 
 import asyncio
@@ -33,6 +34,7 @@ COMPONENTS, FILES, WORKERS_A_MACHINE, OPEN_REQUESTS = 20_000, 10, 500, 500
 # For a restarted coordinator to become a standby like any other.
 SETTLE_SECONDS = 70.0
 PATIENCE_SECONDS = 600.0
+FLOWING_FROM = 100
 PHASES = ("elected", "shard_ended", "landing_intended", "landed", "planned", "assembled", "started")
 
 
@@ -101,13 +103,16 @@ async def until_a_merge_is_due(client: Client) -> None:
 
 
 async def phases(client: Client, index: int, killed_at: float) -> dict[str, float]:
-    took: dict[str, float] = {}
+    took, started = dict[str, float](), 0
     async with asyncio.timeout(PATIENCE_SECONDS):
-        while not {"landed", "started"} <= took.keys():
+        while not {"landed", "flowing"} <= took.keys():
             page = await client.get("/v1/events", after=index, limit=5000)
             for event in page["events"]:
                 if event["type"] in PHASES and (took or event["type"] == "elected"):
                     took.setdefault(event["type"], round(event["at"] - killed_at, 2))
+                    started += event["type"] == "started"
+                    if started == FLOWING_FROM:
+                        took.setdefault("flowing", round(event["at"] - killed_at, 2))
             index = page["next"]
             await asyncio.sleep(0 if len(page["events"]) > 1000 else 1)
     return took
@@ -163,9 +168,9 @@ def main(
 ) -> None:
     with work_folder(out) as folder:
         took = run_to_end(play(folder, workload_of(workload, queued, workers, shards), speed, kills))
-    medians = {kind: statistics.median(each[kind] for each in took) for kind in ("started", "landed")}
-    lease = Cluster().lease_seconds
-    print_json({"first_build": medians["started"], "first_merge": medians["landed"], "lease": lease})
+    kinds = {"first_build": "started", "first_merge": "landed", "hundredth_build": "flowing"}
+    medians = {name: statistics.median(each[kind] for each in took) for name, kind in kinds.items()}
+    print_json(medians | {"lease": Cluster().lease_seconds})
 
 
 if __name__ == "__main__":

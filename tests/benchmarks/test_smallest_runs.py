@@ -282,7 +282,7 @@ def test_gates():
 
 def test_failover():
     sizes = ("--queued=300", "--workers=4", "--speed=600", "--kills=1")
-    *_, last = run("benchmarks.failover", *sizes, SETTLE_SECONDS=1).splitlines()
+    *_, last = run("benchmarks.failover", *sizes, SETTLE_SECONDS=1, FLOWING_FROM=2).splitlines()
     assert json.loads(last)["first_merge"] > 0
 
 

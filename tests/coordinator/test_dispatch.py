@@ -7,15 +7,18 @@ import pytest
 
 from tests.coordinator.rig import FakePool, until
 from tests.git.rig import LINES
+from tollgate.base.errors import NotFound
 from tollgate.coordinator.merging import assembler, dispatcher
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.merging.rehearsal import Line
+from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.gate import Gate
 from tollgate.core.policy import Idle
 from tollgate.git.command import GitFailed
 from tollgate.git.merge.conflicts import ConflictFinder
 from tollgate.git.merge.merger import Merger
 from tollgate.packs.publish.publisher import Publisher
+from tollgate.packs.transfer import TreeRequest
 from tollgate.policy.registry import POLICIES
 
 
@@ -225,3 +228,47 @@ async def test_a_rehearsal_leaves_git_nothing_to_merge_for_the_same_chain(site, 
     merging._merged = {id: each for id, each in merging._merged.items() if id == leader.engine.state.root_id}
     await running(chain.start(5))
     assert (merger.by_git, merging.merges) == (before, 12)
+
+
+async def test_a_new_leader_merges_a_running_scout_again_only_for_a_worker_that_asks(site, chain):
+    state = chain.engine.state
+    pairs = [chain.planner.extend(chain.places[0], state.changes[id]) for id in state.queue[2:4]]
+    await running(scouts := [chain.planner.start(each, "scout", 0, "") for each in pairs])
+    await chain.engine.stored()
+    await site.current.kill()
+    leader = (await site.elect()).leader
+    await until(lambda: leader._assembler.main)
+    await running(Chain(leader.engine).start(0))
+    wanted = TreeRequest(pairs[0].tree, state.root.tree)
+    with pytest.raises(NotFound):
+        await leader.publisher._pack_tree(wanted, fresh=False)
+    await until(lambda: leader._assembler.saved_tree(scouts[0].candidate))
+    assert (await leader.publisher._pack_tree(wanted, fresh=False)).length
+    assert not leader._assembler.saved_tree(scouts[1].candidate)
+
+
+async def test_a_long_round_of_planning_does_not_wait_for_the_store_at_each_step(site, monkeypatch):
+    left = []
+
+    class Slow(Idle):
+        def plan(self, planner):
+            return planner.now if left and left.pop() else None
+
+    monkeypatch.setitem(POLICIES, "classic", Slow)
+    engine = (await site.elect()).leader.engine
+    await site.approve(site.host.change("first"))
+    append, is_writing, may_write = Engine._append, asyncio.Event(), asyncio.Event()
+
+    async def held(*arguments):
+        is_writing.set()
+        await may_write.wait()
+        await append(*arguments)
+
+    monkeypatch.setattr(Engine, "_append", held)
+    stored = asyncio.ensure_future(engine.stored())
+    await is_writing.wait()
+    left += [True] * 100
+    engine.step()
+    await until(lambda: not left)
+    may_write.set()
+    await stored

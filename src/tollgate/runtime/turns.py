@@ -14,6 +14,8 @@ PASSES_BETWEEN_TURNS = 8
 # How long all urgent work together may hold one pass of the loop, and for how long one piece stays urgent.
 URGENT_TURN_SECONDS, URGENT_SECONDS = 0.02, 0.25
 TASKS_A_PASS = 40
+# The loop is idle if it has computed for less than this share of a short sleep.
+IDLE_SLEEP_SECONDS, IDLE_SHARE = 0.001, 0.3
 
 _urgent_until = ContextVar("urgent_until", default=-math.inf)
 
@@ -33,6 +35,16 @@ async def thin_out() -> None:
     loop = asyncio.get_running_loop()
     await _line(loop).crowd.acquire()
     loop.call_soon(_line(loop).crowd.release)
+
+
+async def rest_while_busy(seconds: float) -> None:
+    """Leaves the loop to other work for so long, or until there is none."""
+    ends_at = time.monotonic() + seconds
+    while True:
+        computed = time.thread_time()
+        await asyncio.sleep(IDLE_SLEEP_SECONDS)
+        if time.monotonic() >= ends_at or time.thread_time() - computed < IDLE_SHARE * IDLE_SLEEP_SECONDS:
+            return
 
 
 class Turns:

@@ -120,6 +120,7 @@ class Leader:
         self.pool.set_drained(set(state.drained))
         self._mirror = mirror
         self._assembler = Assembler(engine, archive, mirror, context.merger, kept, config.queue.max_carry)
+        self.publisher.on_missing = self._assembler.asked_for
         self._outbox = mode.outbox(engine, archive, mirror, origin, lander_is_due)
         self._job_choice = JobChoice(engine, mirror, self._assembler)
         self._quarantined = QuarantinedTests(engine, mirror, self._assembler)

@@ -19,7 +19,7 @@ from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.kept_commits import GONE_COMMIT, KeptCommits
 from tollgate.core.gate import Gate
-from tollgate.core.model import Build, Candidate, Change
+from tollgate.core.model import FIRST, Build, Candidate, Change
 from tollgate.git.command import GitFailed
 from tollgate.git.merge.conflicts import ConflictFinder
 from tollgate.git.merge.in_memory import FileMerge
@@ -40,8 +40,6 @@ SCOUT_LANES = 6
 SAVED_EVERY = 64
 FEW_MERGES = 500
 FEW_AT_ONCE, MOST_AT_ONCE = 32, 400
-# After a failover, the workers of an older scout have its tree.
-FETCH_SECONDS = 30.0
 
 
 class Assembler:
@@ -78,9 +76,18 @@ class Assembler:
         self.probes = Probes(engine, mirror, merger, self.on_record, self.require_main)
         self.coverage = Coverage(self._state, archive, mirror, merger)
         # A new leader has none of the merges that the live builds and their successors stand on.
+        # Nothing stands on a scout, and nearly all workers have their trees, so those wait to be asked for.
+        self._inherited: dict[str | None, int] = {}
         for build in self._state.live():
-            if build.kind != "scout" or engine.now() - (build.started_at or 0) < FETCH_SECONDS:
+            if (build.kind, build.state) == ("scout", "running"):
+                self._inherited[self._state.candidates[build.candidate].tree] = build.candidate
+            else:
                 self.assemble(build.candidate)
+
+    def asked_for(self, tree: str) -> None:
+        """A worker wants a tree that the mirror lacks. It will ask again."""
+        if candidate_id := self._inherited.pop(tree, None):
+            self._chain_lane.add(FIRST, candidate_id)
 
     @property
     def main(self) -> Main | None:

@@ -24,7 +24,8 @@ from tollgate.core.records import Record, encode_record
 from tollgate.core.requests import Requests
 from tollgate.core.timed_pauses import next_moment
 from tollgate.git.origin.origin import Mark
-from tollgate.runtime.turns import Turns
+from tollgate.runtime.tasks import race
+from tollgate.runtime.turns import Turns, rest_while_busy
 from tollgate.store.backend import BATCH_BYTES, PIECE_BYTES
 from tollgate.store.interface import Store, StoreUnavailable, Term
 from tollgate.store.stride import Stride
@@ -38,8 +39,11 @@ RETRY_SECONDS = 0.2
 # Planning rests for a multiple of the time that it took, so that it can't starve merges and requests.
 REST_FACTOR = 4
 LONGEST_REST_SECONDS = 0.2
-# Less at first, since a new policy must read every build before it can plan one.
-FIRST_SECONDS, FIRST_REST_FACTOR = 10.0, 0.5
+# A long round costs the same however slowly it goes, and builds wait for its end. So it gets half of the
+# loop's time, in turns of up to this long, and all the time that nothing else wants.
+LONGEST_TURN_SECONDS = 0.04
+# It runs ahead of the store by up to about so many records.
+MOST_UNSTORED = 1000
 EFFECTS_AT_ONCE = 100
 # While a pause has times, the clock is read this often, since it may be set at any moment.
 CLOCK_SECONDS = 1.0
@@ -77,7 +81,9 @@ class Engine:
         self._timer: asyncio.TimerHandle | None = None
         self._closed = False
         self._least_append = PIECE_BYTES
-        self._rest_until, self._began = 0.0, time.monotonic()
+        self._rest_until = 0.0
+        # The last step has left work for the next.
+        self._is_unfinished = asyncio.Event()
         self._woken = False
         self._wake()
 
@@ -122,11 +128,30 @@ class Engine:
         wake_at = ready.wake_at
         if next_moment(self.state):
             wake_at = min(wake_at or math.inf, now + CLOCK_SECONDS)
+        if wake_at is not None and wake_at <= now:
+            self._is_unfinished.set()
+        else:
+            self._is_unfinished.clear()
         self._wake_in(None if wake_at is None else wake_at - now)
         cost = time.monotonic() - began
         self.slowest_step_seconds = max(self.slowest_step_seconds, cost)
-        factor = REST_FACTOR if began > self._began + FIRST_SECONDS else FIRST_REST_FACTOR
-        self._rest_until = began + cost + min(factor * cost, LONGEST_REST_SECONDS)
+        self._rest_until = began + cost + min(REST_FACTOR * cost, LONGEST_REST_SECONDS)
+
+    async def _finish_rounds(self) -> None:
+        """A round may take hundreds of steps. If each waited for a write, it could take a minute."""
+        worked = 0.0
+        while True:
+            await self._is_unfinished.wait()
+            resting = time.monotonic()
+            await rest_while_busy(worked)
+            began = time.monotonic()
+            ends_at = began + min(began - resting, LONGEST_TURN_SECONDS)
+            while self._is_unfinished.is_set() and time.monotonic() <= ends_at:
+                if len(self._records) < MOST_UNSTORED:
+                    self.step()
+                else:
+                    self._is_unfinished.clear()
+            worked = min(time.monotonic() - began, LONGEST_REST_SECONDS)
 
     def _wake_in(self, seconds: float | None) -> None:
         if self._timer:
@@ -159,6 +184,9 @@ class Engine:
         await waiter
 
     async def run(self, act: Callable[[Sequence[Record], Sequence[Effect]], None]) -> None:
+        await race(self._keep_storing(act), self._finish_rounds())
+
+    async def _keep_storing(self, act: Callable[[Sequence[Record], Sequence[Effect]], None]) -> None:
         waiters: list[asyncio.Future[None]] = []
         turns = Turns()
         try:

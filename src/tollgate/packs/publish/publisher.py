@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import time
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from pathlib import Path
 
 from aiohttp import web
@@ -93,6 +93,7 @@ class Publisher:
         # By a tree and its bases, the tree to compare it with.
         self._pending: dict[tuple[str, ...], str] = {}
         self._turn = asyncio.Lock()
+        self.on_missing: Callable[[str], None] = lambda _tree: None
 
     def do_without_workers(self) -> None:
         needs = TreeNeeds(self._mirror, self._checkout, self._clone_with, self.supplier)
@@ -259,6 +260,7 @@ class Publisher:
         elif self._mirror.has(wanted.tree, "tree") or self._mirror.has(wanted.tree):
             frame = self._packer.snapshot(wanted.tree, wanted.have, verify=fresh)
         else:
+            self.on_missing(wanted.tree)
             raise NotFound(f"this leader has no tree {wanted.tree}")
         try:
             return await PackStream.of(self._folder, frame)
