@@ -10,6 +10,7 @@ import aiohttp
 from aiohttp import hdrs, web
 
 from tollgate.base.errors import Overloaded, Unavailable
+from tollgate.coordinator.http.bundles import Asked, Bundles
 from tollgate.coordinator.http.lane import Lane
 from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.leadership.election import Election
@@ -20,13 +21,16 @@ from tollgate.runtime.turns import thin_out
 from tollgate.store.interface import Term
 
 FORWARDED = "Tollgate-Forwarded"
+APPROVAL = ("POST", "/v1/changes")
 # A request that arrives during a failover waits this long for the new leader.
 ELECTION_SECONDS = 3.0
 ANSWER_SECONDS = 80.0
 # Passed on at once: so many approvals, and so many other writes, since an order must not wait behind a burst.
 # Reads have their own limits, in `readers.py`, and wait behind none of these.
-# Each takes a connection, and so a handshake. With 500, a long burst left the leader's batches half empty.
+# With 500, a long burst left the leader's batches half empty.
 MOST_WRITES = 1000
+# So many approvals are passed on at once and by themselves. Any more are gathered into bundles.
+MOST_ALONE = 16
 # In the leader's hands at once: a batch for each step of admission.
 MOST_APPROVALS = 3000
 # In each of those lines. A request that has stood in both still has time to be served, so no work is wasted.
@@ -50,7 +54,12 @@ def require_caller(request: web.Request) -> None:
 
 
 def _is_approval(request: web.Request) -> bool:
-    return (request.method, request.path) == ("POST", "/v1/changes")
+    return (request.method, request.path) == APPROVAL
+
+
+def _headers(request: web.Request) -> dict[str, str]:
+    own = {str(name): value for name, value in request.headers.items() if name.lower() not in _NOT_FORWARDED}
+    return own | {FORWARDED: "1", "Accept-Encoding": "identity"}
 
 
 def _lane(places: int) -> Lane:
@@ -58,8 +67,10 @@ def _lane(places: int) -> Lane:
 
 
 class Forwarder:
-    def __init__(self, session: aiohttp.ClientSession, election: Election) -> None:
-        self._session, self._election = session, election
+    def __init__(
+        self, session: aiohttp.ClientSession, election: Election, bundles: Bundles | None = None
+    ) -> None:
+        self._session, self._election, self._bundles = session, election, bundles
         self._approvals_out, self._other_writes_out = _lane(MOST_WRITES), _lane(MOST_WRITES)
         self._approvals = _lane(MOST_APPROVALS)
 
@@ -108,18 +119,19 @@ class Forwarder:
         body = await request.read()
         async with (self._approvals_out if _is_approval(request) else self._other_writes_out).place():
             require_caller(request)
+            if self._bundles and _is_approval(request) and self._approvals_out.under_way > MOST_ALONE:
+                return await self._bundles.send(
+                    request, term, Asked(request.raw_path, _headers(request), body)
+                )
             return await self._send(request, term, body)
 
     async def _send(self, request: web.Request, term: Term, body: bytes | None) -> Reply:
-        headers = {
-            name: value for name, value in request.headers.items() if name.lower() not in _NOT_FORWARDED
-        }
         try:
             async with self._session.request(
                 request.method,
                 term.url + request.raw_path,
                 data=body,
-                headers=headers | {FORWARDED: "1", "Accept-Encoding": "identity"},
+                headers=_headers(request),
                 allow_redirects=False,
             ) as reply:
                 return Reply(

@@ -20,6 +20,7 @@ class Lane:
         self._places = asyncio.Semaphore(places)
         self._longest_wait_seconds, self._refusal = longest_wait_seconds, refusal
         self._waiting_since = OrderedDict[object, float]()
+        self.under_way = 0
 
     @contextlib.asynccontextmanager
     async def place(self) -> AsyncIterator[None]:
@@ -34,7 +35,9 @@ class Lane:
             raise self._refusal() from None
         finally:
             del self._waiting_since[ticket]
+        self.under_way += 1
         try:
             yield
         finally:
+            self.under_way -= 1
             self._places.release()

@@ -11,8 +11,9 @@ from prometheus_client import CONTENT_TYPE_LATEST
 from tollgate.api.schemas import CheckReport
 from tollgate.base.errors import NotFound, TollgateError, Unavailable
 from tollgate.base.validation import explain
+from tollgate.coordinator.http.bundles import BUNDLE_PATH, Bundles, serve_bundle
 from tollgate.coordinator.http.callers import Callers
-from tollgate.coordinator.http.forwarding import Forwarder
+from tollgate.coordinator.http.forwarding import APPROVAL, Forwarder
 from tollgate.coordinator.http.openapi import openapi
 from tollgate.coordinator.http.readers import Readers
 from tollgate.coordinator.http.reply import Reply
@@ -47,7 +48,7 @@ def _passed() -> web.Response:
 class Api:
     def __init__(self, context: CoordinatorContext, election: Election) -> None:
         self._context, self._election = context, election
-        self._forwarder = Forwarder(context.session, election)
+        self._forwarder = Forwarder(context.session, election, Bundles(context.session, context.tokens))
         self._readers = Readers(context.config, election, self._forwarder)
         self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_BODY_BYTES)
         self._callers = Callers(
@@ -55,7 +56,11 @@ class Api:
         )
         self._callers.add_routes(self.app)
         for route in ROUTES:
-            self.app.router.add_route(route.method, route.path, functools.partial(self._handle, route))
+            self.app.router.add_route(
+                route.method, route.path, handle := functools.partial(self._handle, route)
+            )
+            if (route.method, route.path) == APPROVAL:
+                self.app.router.add_post(BUNDLE_PATH, functools.partial(serve_bundle, handle, context.tokens))
         self.app.router.add_get(REACH_PATH, self._reach)
         self.app.router.add_post(REACH_PATH, self._reach)
         self.app.router.add_get(SIGHTING_PATH, self._sighting)
@@ -68,7 +73,10 @@ class Api:
         self.app.router.add_post(WEBHOOKS + "/{forge}", self._webhook)
         add_routes(self.app, context.config.cluster.coordinators.values())
 
-    async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
+    async def _handle(
+        self, route: Route, request: web.Request, sent: bytes | None = None
+    ) -> web.StreamResponse:
+        """`sent` is the body of a request that came in a bundle."""
         # A standby leaves it to the leader to ask the sign-in provider.
         may_write_here = route.method != "GET" and not self._election.other
         try:
@@ -89,7 +97,9 @@ class Api:
         except msgspec.ValidationError as error:
             raise TollgateError(f"bad parameter: {explain(error)}") from None
         try:
-            body = route.body and msgspec.json.decode(await request.read() or b"{}", type=route.body)
+            if route.body and sent is None:
+                sent = await request.read()
+            body = route.body and msgspec.json.decode(sent or b"{}", type=route.body)
         except (UnicodeDecodeError, RecursionError):
             raise TollgateError("the body is not plain JSON in UTF-8") from None
 
