@@ -32,6 +32,7 @@ from tollgate.runtime.folders import remove_folder
 from tollgate.runtime.idleness import rest
 from tollgate.runtime.sidecar import Sidecar
 from tollgate.runtime.tasks import Background
+from tollgate.runtime.turns import Turns
 
 log = structlog.get_logger()
 T = TypeVar("T")
@@ -250,10 +251,11 @@ class Maintenance:
         ).encode()
         options = ("--objects", "--no-object-names", "--ignore-missing", "--stdin")
         used = set((await git(self.git_dir, "rev-list", *options, stdin=asked)).decode().split())
+        turns = Turns()
         for folder in self.git_dir.glob("objects/[0-9a-f][0-9a-f]"):
             for path in list(os.scandir(folder)):
                 with contextlib.suppress(FileNotFoundError):
                     if folder.name + path.name not in used and path.stat().st_mtime < before:
                         os.unlink(path)  # noqa: PTH108
-            await asyncio.sleep(0)
+                await turns.take()
         self._let_go()
