@@ -3,6 +3,7 @@
 `day` plays very uneven traffic: main has most of it, and the rest falls off with the square of a gate's rank.
 Each gate has its own repository and audit. With --alone, main is the only gate, and has the same total load.
 `crowd` gives the largest gates more than the pool can take, and meanwhile one change to each of the others.
+It ends when every gate has merged something, since the backlogs would last for half an hour.
 `idle` counts what gates cost that have nothing to do. It then kills some leaders, and a whole coordinator.
 """
 
@@ -283,18 +284,25 @@ def backlog(name: str, changes: int, workers: int) -> Workload:
     return Workload(header, tuple(Approve(at=0, id=f"c{n}", edits=((n, 0, 0),)) for n in range(changes)))
 
 
-async def serve(cluster: LocalCluster, gate: str, commits: Iterable[str], delay: float) -> list[dict]:
-    """Approves them, and returns the gate's events once all have ended."""
+async def serve(cluster: LocalCluster, gate: str, commits: Iterable[str], delay: float) -> None:
+    """Approves them, and returns once the first has ended."""
     await asyncio.sleep(delay)
     async with cluster.client(patience=PATIENCE_SECONDS, gate=gate) as client:
         await asyncio.gather(
             *(client.call("POST", "/v1/changes", {"commit": each, "key": each}) for each in commits)
         )
-        while (await client.get("/v1/status"))["queued"]:
+        while (await client.get("/v1/changes/1"))["state"] == "queued":
             await asyncio.sleep(CROWD_POLL_SECONDS)
+
+
+async def events_of(cluster: LocalCluster, gate: str, until: float) -> list[dict]:
+    async with cluster.client(patience=PATIENCE_SECONDS, gate=gate) as client:
         events, page = [], {"next": 0}
         while (page := await client.get("/v1/events", after=page["next"], limit=5000))["events"]:
             events += page["events"]
+            # A busy gate's record never ends.
+            if events[-1]["at"] > until:
+                break
         return events
 
 
@@ -322,8 +330,12 @@ def crowd(gates, workers, changes, seconds, speed, out) -> None:
             played = (
                 serve(cluster, name, authors[name].commits.values(), delays.get(name, 0)) for name in names
             )
-            async with asyncio.timeout(6 * PATIENCE_SECONDS):
-                return dict(zip(names, await asyncio.gather(*played), strict=True))
+            # A gate that starves shows in the figures.
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(seconds + PATIENCE_SECONDS):
+                    await asyncio.gather(*played)
+            ended = time.time()
+            return {name: await events_of(cluster, name, ended) for name in names}
 
     with work_folder(out) as folder:
         events = run_to_end(play(folder))
@@ -331,16 +343,17 @@ def crowd(gates, workers, changes, seconds, speed, out) -> None:
     def times(gate: str, kind: str) -> list[float]:
         return [each["at"] for each in events[gate] if each["type"] == kind]
 
+    def until_first(kind: str, gates: Iterable[str], unit: float = 1) -> Spread:
+        return Spread.of((at - times(n, "approved")[0]) / unit for n in gates for at in times(n, kind)[:1])
+
     every = [each for name in names for each in events[name]]
     figures = {
         "gates_that_merged": sum(bool(times(name, "landed")) for name in names),
         "failed": sum(each["type"] == "rejected" for each in every),
-        "first_start_seconds": Spread.of([times(n, "started")[0] - times(n, "approved")[0] for n in names]),
-        "small_gates_wait_in_runs": Spread.of(
-            [(times(name, "landed")[0] - times(name, "approved")[0]) / run for name in small]
-        ),
+        "first_start_seconds": until_first("started", names),
+        "small_gates_wait_in_runs": until_first("landed", small, run),
         "small_gates_served_beside_mains_backlog": sum(
-            times(name, "started")[0] < times(DEFAULT_GATE, "started")[-1] for name in small
+            at < times(DEFAULT_GATE, "started")[-1] for name in small for at in times(name, "started")[:1]
         ),
         "small_gates": len(small),
         "builds_given_up": sum("another gate needs" in each.get("note", "") for each in every),
