@@ -33,6 +33,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [one-start](one-start.md): Why nothing starts twice under one id, and who remembers what a job lacked
 - [lost-shards](lost-shards.md): Running a lost shard again alone, and how little it gains
 - [three-kinds-of-job](three-kinds-of-job.md): Every file by default, two keys, and no debts
+- [jobs-from-main](jobs-from-main.md): How an edit of the jobs file passes both sets of jobs, and holds nobody up
 - [overturned-verdicts](overturned-verdicts.md): Building a failed tree again, and what returns when its verdict was wrong
 - [verdict-first](verdict-first.md): Failing a suspect before its full proof, so that nobody waits for that
 - [wrong-first-verdicts](wrong-first-verdicts.md): How often a good change fails before its proof, per million changes

@@ -231,7 +231,7 @@ async def test_scouts_on_one_base_share_its_merges_and_a_batch_of_controls_share
     monkeypatch.setattr(Publisher, "_frame", lambda *arguments: packs.append(None) or frame(*arguments))
 
     def control(gate, _, id):
-        planned = gate._ledger.planned(state.root, "main", 1, 1, "", diffs.main_as_base(state))
+        planned = gate._ledger.planned(state.root, "main", 1, "", diffs.main_as_base(state))
         return gate._ledger.begin(replace(planned, purpose="control", subject=id))
 
     monkeypatch.setattr(controls, "is_needed", lambda *_: True)

@@ -105,7 +105,7 @@ LISTED = {
     "core/pauses.py": [
         ("enough workers", "workers < least", "False"),
         ("an admin's pause", '"admin": Stops.ROUTINE_DECISIONS', '"admin": Stops.NOTHING'),
-        ("only urgent changes pass a pause", "DECISIONS if urgent else", "DECISIONS if True else"),
+        ("only urgent changes pass a pause", "        if urgent:", "        if True:"),
         ("the origin answers", '"origin": Stops.DECISIONS', '"origin": Stops.NOTHING'),
         ("a dry run decides nothing", '"dry_run": Stops.DECISIONS', '"dry_run": Stops.NOTHING'),
     ],
@@ -122,7 +122,11 @@ LISTED = {
     "core/gate.py": [
         ("a move of main is noticed", "if commit != state.main:", "if not state.main:"),
         ("main is not judged during a push", "if state.landing is not None:", "if False:"),
-        ("changed jobs void builds", "if not self._is_configured():", "if not self.state.job:"),
+        (
+            "changed jobs void builds",
+            "if self._is_configured() and job == self.state.job:",
+            "if self.state.job:",
+        ),
         ("a shard has its own worker", "len(workers) == len(seats)", "len(seats)"),
         ("the first placement wins", 'build.state == "waiting" and len(', "len("),
         ("an ended build does not start", "not build.live or not build.attempt", "not build.attempt"),

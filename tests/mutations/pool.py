@@ -14,7 +14,11 @@ DIAGNOSIS = "tests/pool/test_diagnosis.py"
 LISTED = {
     "core/gate.py": (
         LOST_SHARDS,
-        ("only a job that allows it has a shard moved", " or shard not in self._config.movable_shards", ""),
+        (
+            "only a job that allows it has a shard moved",
+            " or shard not in self.job_sets.of(build.job).movable_shards",
+            "",
+        ),
     ),
     "core/verdicts/lost_shards.py": (
         LOST_SHARDS,

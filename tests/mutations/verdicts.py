@@ -43,8 +43,8 @@ LISTED = {
     ("core/gate.py", "tests/stories/test_selective_jobs.py"): [
         (
             "an upgrade voids narrow passes",
-            "config.repo.merge_method, *self._kinds_of_job)",
-            "config.repo.merge_method, *on_record[2:])",
+            "config.repo.merge_method, *self._kinds_of_job",
+            "config.repo.merge_method, *on_record[2:]",
         ),
     ],
     ("coordinator/restore/recovery.py", "tests/upgrade/test_old_landings.py"): [

@@ -6,7 +6,8 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct, field
 
 from tollgate.api.quarantine import QuarantinedView, QuarantineView
-from tollgate.base.config import WebhookEvent
+from tollgate.base.config import JobLimits, WebhookEvent
+from tollgate.base.validation import form
 from tollgate.core import id_lists
 from tollgate.core.ci_runs import CiRun
 from tollgate.core.model import (
@@ -77,6 +78,10 @@ class RevertRequest(Request, frozen=True):
 
 class PromoteRequest(Request, frozen=True):
     urgent: Annotated[bool, Meta(description="Let it land even while an admin has paused merging.")] = False
+
+
+class WaiveRequest(Request, frozen=True):
+    reason: Annotated[str, Meta(max_length=1000), form(r"\S", "the reason, in words")]
 
 
 class PauseRequest(Request, frozen=True):
@@ -164,8 +169,15 @@ class Session(Me, kw_only=True):
     api: list[str]
 
 
+class JobsFileView(Struct):
+    path: str
+    # The names of those that main has. There are none while its file is missing or invalid.
+    jobs: list[str]
+    limits: JobLimits
+
+
 class Actions(Struct):
-    actions: list[Literal["withdraw", "retry", "promote"]]
+    actions: list[Literal["withdraw", "retry", "promote", "waive"]]
 
 
 class CheckReceipt(Struct, kw_only=True):
@@ -232,6 +244,9 @@ class ChangeView(Struct, kw_only=True):
     class_name: str | None = field(default=None, name="class")
     promoted_by: str = ""
     withdrawn_by: str = ""
+    # The admin who lets it edit the jobs without passing main's, and why.
+    waived_by: str = ""
+    waived_because: str = ""
     # The rest is for a queued change. The front of the queue is position 1.
     position: int | None = None
     waiting_for: str | None = None
@@ -568,6 +583,7 @@ class Status(Struct, kw_only=True):
     runs_all_tests: bool = False
     # Some job declares `selects_tests`.
     selects_tests: bool = False
+    jobs_file: JobsFileView | None = None
     # Its name, if it is one of several. `GET /v1/gates` then lists them.
     gate: str | None = None
     # The address of each coordinator, by name.

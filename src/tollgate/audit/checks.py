@@ -17,6 +17,7 @@ def audit(evidence: Evidence) -> tuple[History, Findings]:
         findings,
         runs_all_tests=evidence.runs_all_tests,
         selects_tests=evidence.selects_tests,
+        jobs_file=evidence.jobs_file,
     )
     history.dry_run |= evidence.dry_run
     GitChecks(evidence, history, findings).run()

@@ -73,6 +73,7 @@ class Evidence:
     # What the jobs declare today. The record of that is soon trimmed.
     runs_all_tests: bool = False
     selects_tests: bool = False
+    jobs_file: str = ""
 
 
 async def read_events(client: Client, after: int, *, whole: bool = False) -> AsyncIterator[list[Event]]:

@@ -8,6 +8,7 @@ from tollgate.audit.evidence import Event, Evidence
 from tollgate.audit.findings import Findings
 from tollgate.audit.history import History, Merge, later_parts
 from tollgate.audit.job_paths import check_landed_jobs
+from tollgate.audit.jobs_file import check_jobs_files
 from tollgate.audit.merge_checks import GONE, MergeChecks
 from tollgate.audit.origin import Commit, Origin
 
@@ -48,6 +49,7 @@ class GitChecks:
             if commit := commits.get(merge.commit):
                 self._shape(merge, commit)
                 merges.append((merge, commit))
+        check_jobs_files(self._evidence.git, [each for each, _ in merges], self._history, self._findings)
         check_landed_jobs(self._evidence.git, (each for each, _ in merges), self._history, self._findings)
         with self._origin.with_second_parents(list(self._squashes())) as grafted:
             MergeChecks(self._origin, grafted, self._history, self._findings).run(merges)

@@ -48,6 +48,10 @@ class Candidate:
     passed_above: set[int | None] = field(default_factory=set)
     # Set if it is on an earlier main.
     probe: Event = field(default_factory=dict)
+    # Under a jobs file: the digests of the jobs that it must pass, its own first. Empty if that is not known.
+    sets: tuple[str, ...] = ()
+    is_edit: bool = False
+    is_waived: bool = False
 
 
 @dataclass(slots=True)
@@ -73,6 +77,8 @@ class Build:
     landed_before: int
     # The shards that it left out for their jobs' `paths`.
     skipped: frozenset[int] = frozenset()
+    # The builds of its tree that ran the other jobs of an edit beside it.
+    companions: list["Build"] = field(default_factory=list)
     started: Event | None = None
     # Its `shard_moved` records.
     moves: list[Event] = field(default_factory=list)
@@ -131,6 +137,7 @@ class Merge:
     step: Event
     squashed: bool | None
     landed: Event
+    jobs_file: str = ""
 
 
 def later_parts(landing: Event) -> list[Event]:
@@ -175,6 +182,10 @@ class History:
         # Whether the present leader is known to judge by whole results alone, as all have since 0.6.0.
         self.whole_results = False
         self.configured: Event | None = None
+        # The path of the jobs file, the jobs that it has held by digest, and the commits that have a waiver.
+        self.jobs_file = ""
+        self.job_sets: dict[str, Event] = {}
+        self.waived: set[str] = set()
         # By the digest of the job definitions.
         self.declared_paths: dict[str, Event] = {}
         # The ids of admins' pauses. None stands for the single one that formats before 5 held.
@@ -242,8 +253,34 @@ class History:
 
     def _on_configured(self, event: Event) -> None:
         tree = self.candidates[self.root].tree if self.root in self.candidates else None
-        self.configured = event
+        self.configured, self.jobs_file = event, event.get("jobs_file", "")
         self._begin_era(event["root"], tree)
+        self.candidates[event["root"]].sets = (event["job"],) if self.jobs_file else ()
+        if event.get("jobs"):
+            self._on_jobs_defined(event)
+
+    def _on_jobs_defined(self, event: Event) -> None:
+        self.job_sets[event["jobs"]["digest"]] = event["jobs"]
+        self.era.ignores_bases |= not event["jobs"].get("selects_tests")
+
+    def _on_waived(self, event: Event) -> None:
+        self.waived.add(event["commit"])
+
+    def movable_shards(self, build: Build) -> list[int] | None:
+        """None if the record does not tell."""
+        if not self.jobs_file:
+            return list(self.configured.get("movable_shards", ())) if self.configured else None
+        if not (known := self.job_sets.get(build.planned["job"])):
+            return None
+        jobs = (job for job in known["jobs"] if job.get("voting", True) for _ in range(job.get("shards", 1)))
+        return [shard for shard, job in enumerate(jobs) if job.get("rerun_lost_shards")]
+
+    def has_other_jobs(self, build: Build) -> bool:
+        """Whether it ran jobs that its candidate did not have to pass."""
+        if self.jobs_file:
+            sets = build.candidate.sets if build.candidate else ()
+            return bool(sets) and build.planned["job"] not in sets
+        return bool(self.configured and self.configured["job"] != build.planned["job"])
 
     def _on_main_moved(self, event: Event) -> None:
         self.outside_moves.append((event["index"], self.main, event["commit"]))
@@ -308,10 +345,14 @@ class History:
         if candidate := self.candidates.get(event["candidate"]):
             candidate.voided |= candidate.tree not in (None, event["tree"])
             candidate.tree = event["tree"]
+            candidate.is_edit, candidate.is_waived = "jobs" in event, event.get("is_waived", False)
+            ahead = self.candidates.get(candidate.parent or 0, Candidate()).sets[:1]
+            own = (event["jobs"],) if candidate.is_edit else ()
+            candidate.sets = own if candidate.is_waived else ahead and own + ahead
 
     def _on_conflicted(self, event: Event) -> None:
         if candidate := self.candidates.get(event["candidate"]):
-            candidate.broken = "conflict"
+            candidate.broken = "jobs_file" if event.get("breaks_jobs_file") else "conflict"
 
     def _on_refused(self, event: Event) -> None:
         if candidate := self.candidates.get(event["candidate"]):
@@ -328,6 +369,8 @@ class History:
         build = Build(event, candidate, self.root, self.era, len(self.era.landed))
         self.builds[event["build"]] = build
         purpose = event.get("purpose")
+        if (beside := self.builds.get(event.get("beside", 0))) and beside.candidate is candidate:
+            beside.companions.append(build)
         if purpose in OF_AN_APPEAL:
             self.after_verdict.setdefault(build.change, []).append(build)
         if purpose == "control" and event.get("subject"):
@@ -425,7 +468,7 @@ class History:
             squashed = self.configured["merge_method"] == "squash" if self.configured else None
             onto = landing["base"]
             for step, commit in zip(landing["steps"], event["commits"], strict=False):
-                self.merges.append(Merge(commit, onto, step, squashed, event))
+                self.merges.append(Merge(commit, onto, step, squashed, event, self.jobs_file))
                 for id in step["changes"]:
                     self._end(id, "merged", event, step["build"], commit)
                 self.era.landed_by[onto] = len(self.era.landed)
@@ -477,8 +520,11 @@ class History:
             if told
             else self.era.ignores_bases
         )
+        if self.jobs_file:
+            declared, ignores_bases = False, not all(s.get("selects_tests") for s in self.job_sets.values())
+        sets = self.candidates.get(self.root or 0, Candidate()).sets[:1]
         self.root, self.era = root, Era(declared, ignores_bases)
-        self.candidates[root] = Candidate(tree=tree)
+        self.candidates[root] = Candidate(tree=tree, sets=sets)
 
     def _end(
         self, id: int, state: State, event: Event, build: int | None = None, merged_as: str | None = None

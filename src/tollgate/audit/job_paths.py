@@ -1,12 +1,12 @@
 """Checks that each landing's build ran every job that its diff called for. Git matches the patterns."""
 
-import tomllib
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import product
 
 from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
 from tollgate.audit.history import History, Merge
+from tollgate.audit.jobs_file import voting_jobs_in
 from tollgate.audit.shell import Git
 
 
@@ -24,7 +24,7 @@ def check_landed_jobs(git: Git, merges: Iterable[Merge], history: History, findi
                 )
             continue
         jobs_file = declared["jobs_file"]
-        jobs = _jobs_in(git, merge.onto, jobs_file) if jobs_file else declared["jobs"]
+        jobs = voting_jobs_in(git, f"{merge.onto}:{jobs_file}") if jobs_file else declared["jobs"]
         names = [job.get("name", "test") for job in jobs for _ in range(job.get("shards", 1))]
         starts = dict.fromkeys([merge.onto, build.planned["base"]])
         needed = _needed(git, jobs, jobs_file, starts, merge.commit)
@@ -32,14 +32,6 @@ def check_landed_jobs(git: Git, merges: Iterable[Merge], history: History, findi
         what = f"changes {merge.step['changes']} landed on build {merge.step['build']}"
         findings.require("jobs", len(names) == build.planned["shards"], f"{what}, which had other jobs")
         findings.require("jobs", not missing, f"{what}, which skipped {', '.join(missing)}")
-
-
-def _jobs_in(git: Git, commit: str, jobs_file: str) -> list[Event]:
-    try:
-        jobs = tomllib.loads(git.attempt("cat-file", "blob", f"{commit}:{jobs_file}").stdout.decode())
-    except (tomllib.TOMLDecodeError, UnicodeDecodeError):
-        return []
-    return [job for job in jobs.get("jobs", ()) if job.get("voting", True)]
 
 
 def spellings(patterns: Iterable[str]) -> Iterator[str]:

@@ -158,9 +158,15 @@ class PendingChecks:
     def _results(self, id: int, verdict: _Verdict) -> tuple[set[Build], set[Build]]:
         """The failures of its tree and its passed controls, from before the verdict and after."""
         history, deciding = self._history, verdict.deciding
-        later = [each for each in history.after_verdict.get(id, ()) if each.planned["job"] == verdict.job]
+        rebuilt = history.after_verdict.get(id, [])
+        later = [each for each in rebuilt if each.planned["job"] == verdict.job]
         failures = {each for each in later if each.tree == verdict.tree and has_failed(each)}
-        controls = {each for each in later if _is_bare_on(each, verdict.main) and is_whole_pass(each)}
+        # Without an edit of the jobs, the tree has the jobs from before it.
+        may_be_edit = history.jobs_file and not (
+            deciding and deciding.candidate and not deciding.candidate.is_edit
+        )
+        without = rebuilt if may_be_edit else later
+        controls = {each for each in without if _is_bare_on(each, verdict.main) and is_whole_pass(each)}
         if deciding and (suspect := deciding.candidate):
             earlier = history.controls.get((suspect.parent, suspect.change), ())
             failures.update(filter(has_failed, suspect.failures))

@@ -22,11 +22,18 @@ _WITHIN_A_PUSH = ("elected", "explained", "landed")
 
 
 def replay(
-    events: Sequence[Event], findings: Findings, *, runs_all_tests: bool = False, selects_tests: bool = False
+    events: Sequence[Event],
+    findings: Findings,
+    *,
+    runs_all_tests: bool = False,
+    selects_tests: bool = False,
+    jobs_file: str = "",
 ) -> History:
     history = History(trimmed=bool(events) and events[0].get("index") != 1)
     # If the jobs have been edited since the record's start, nothing tells what they declared before.
     is_edited = any(each.get("type") == "configured" for each in events)
+    history.jobs_file = jobs_file if history.trimmed and not is_edited else ""
+    is_edited |= bool(jobs_file) and any("jobs" in each for each in events)
     history.era.runs_all_tests = history.trimmed and (runs_all_tests or is_edited)
     history.era.ignores_bases = history.trimmed and not selects_tests
     checker = _Checker(history, findings, [each for each in events if each.get("type") == "restored"])
@@ -214,12 +221,10 @@ class _Checker:
     def _move(self, event: Event) -> None:
         if not (build := self._build(event["build"])):
             return
-        shard, configured = event["shard"], self._history.configured
+        shard, movable = event["shard"], self._history.movable_shards(build)
         what = f"shard {shard} of build {event['build']} ran again alone"
-        if configured:
-            self._require(
-                "shards", shard in configured.get("movable_shards", ()), f"{what}, which its job forbids"
-            )
+        if movable is not None:
+            self._require("shards", shard in movable, f"{what}, which its job forbids")
         else:
             self._skip(TRIMMED)
         is_for_queue = (build.planned["kind"], build.planned.get("purpose", "queue")) == ("chain", "queue")
@@ -465,7 +470,7 @@ class _Checker:
         history = self._history
         path = history.path(build)
         ended_again = any(event["state"] in ("cancelled", "lost") for event in build.endings)
-        other_job = history.configured and history.configured["job"] != build.planned["job"]
+        other_job = history.has_other_jobs(build)
         void = ended_again or other_job or build.era is not history.era or any(c.voided for c in path or ())
         self._require("void", not void, f"{what}, which was void")
         if path is None and history.trimmed:

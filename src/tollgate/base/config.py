@@ -33,6 +33,14 @@ Link = Annotated[str, form(r"^https?://\S+\Z", "a URL that starts with http:// o
 Identity = Annotated[str, form(r"^\w[^<>\n\x00]*\Z", "one line that starts with a letter and has no < or >")]
 Origin = Annotated[str, form(r"^[^-\s]", "a git URL, or the path of a bare repository")]
 Branch = Annotated[str, form(r"^(?!refs/)\w[\w./-]*\Z", "a branch's plain name, such as main")]
+PathInTree = Annotated[
+    str,
+    form(
+        r"^(?!(.*/)?(\.|\.\.|\.git)(/|\Z))[^/\\\n\x00]+(/[^/\\\n\x00]+)*\Z",
+        "a file's path from the top of the repository, such as .tollgate.toml",
+    ),
+]
+Variable = Annotated[str, form(r"^[A-Za-z_][A-Za-z0-9_]*\Z", "a variable's name, not its value")]
 Share = Annotated[float, Meta(ge=0.001, le=10**6)]
 WebhookEvent = Literal[
     "merged",
@@ -105,6 +113,9 @@ class Repo(Section, frozen=True, kw_only=True):
     # The private repositories that a change may name as a submodule or LFS server, besides those that main
     # does. If it is unset, git-credentials lists them, unless there are several gates.
     may_read: tuple[Readable, ...] | None = None
+    # The file on the branch that holds `[[jobs]]`, so that an edit is reviewed and needs no restart. It is
+    # unset since whoever can approve then chooses the commands. See journal/jobs-from-main.md.
+    jobs_file: PathInTree | None = None
 
     def __post_init__(self) -> None:
         # Git would take the user for the host and the password for a port, and quote both in its complaint.
@@ -136,9 +147,7 @@ class Job(Section, frozen=True, kw_only=True):
     # A glob, relative to the checkout, of JUnit XML reports that name the failed test.
     junit: str | None = None
     # Variables whose values are masked in its output, besides those whose names say that they are secret.
-    secrets: tuple[
-        Annotated[str, form(r"^[A-Za-z_][A-Za-z0-9_]*\Z", "a variable's name, not its value")], ...
-    ] = ()
+    secrets: tuple[Variable, ...] = ()
     runner: Name = "shell"
     # A sealed job has its own network, temporary folders and home. Any other runs alone on its host. Unset
     # means true, but a gate that an earlier release has led waits until each job says which.
@@ -207,6 +216,20 @@ class Job(Section, frozen=True, kw_only=True):
                 raise ValueError(f"{key} is not a regular expression: {error}") from None
         if self.test_pattern is not None and "test" not in re.compile(self.test_pattern).groupindex:
             raise ValueError("test_pattern needs a group that names the test, as in FAILED (?P<test>.+)")
+
+
+class JobLimits(Section, frozen=True, kw_only=True):
+    """What the jobs in `repo.jobs_file` may ask for."""
+
+    labels: tuple[Name, ...] = ()
+    # Of all the jobs together.
+    max_shards: Annotated[int, Meta(ge=1, le=1024)] = 32
+    # Lets a job say `sealed = false`, for tests that can't run sealed. It is off since such a job reaches its
+    # machine's services, and holds the whole host. See journal/jobs-from-main.md.
+    unsealed: bool = False
+    runners: tuple[Name, ...] = ("shell",)
+    # These are added to every job's own.
+    secrets: tuple[Variable, ...] = ()
 
 
 def _is_glob_of_files(pattern: str) -> bool:
@@ -428,6 +451,8 @@ class OtherGate(Section, frozen=True, kw_only=True):
     # A gate of another repository does not inherit this.
     may_read: tuple[Readable, ...] | None = None
     jobs: tuple[Job, ...] = ()
+    jobs_file: PathInTree | None = None
+    job_limits: JobLimits | None = None
     ci: Ci | None = None
     checkout: Checkout | None = None
     queue: Queue | None = None
@@ -438,6 +463,8 @@ class OtherGate(Section, frozen=True, kw_only=True):
     no_forge: bool = False
 
     def __post_init__(self) -> None:
+        if self.jobs_file and (self.jobs or self.ci):
+            raise ValueError("jobs_file takes the place of [[gates.jobs]] and [gates.ci]: keep one of them")
         if self.no_forge and (self.gitea or self.github):
             raise ValueError("it has a forge's table and `no_forge = true`: keep one of them")
 
@@ -481,7 +508,9 @@ class Webhook(Section, frozen=True, kw_only=True):
 
 class Config(Section, frozen=True, kw_only=True):
     repo: Repo
+    # With `repo.jobs_file`, only what `with_jobs` returns has any.
     jobs: tuple[Job, ...] = ()
+    job_limits: JobLimits = JobLimits()
     ci: Ci | None = None
     checkout: Checkout = Checkout()
     queue: Queue = Queue()
@@ -496,8 +525,8 @@ class Config(Section, frozen=True, kw_only=True):
     gates: tuple[OtherGate, ...] = ()
 
     def __post_init__(self) -> None:
-        if not (self.jobs or self.ci):
-            raise ValueError("nothing tests a change: add [[jobs]] with a command, or [ci]")
+        if not (self.jobs or self.ci or self.repo.jobs_file):
+            raise ValueError("nothing tests a change: add [[jobs]] with a command, repo.jobs_file or [ci]")
         if self.ci:
             self._check_ci(self.ci)
         if self.jobs and not self.voting_jobs:
@@ -524,6 +553,21 @@ class Config(Section, frozen=True, kw_only=True):
         if self.github and not self.repo.pushes_per_minute:
             paced = replace(self.repo, pushes_per_minute=GITHUB_PUSHES_PER_MINUTE)
             msgspec.structs.force_setattr(self, "repo", paced)
+
+    def with_jobs(self, jobs: tuple[Job, ...]) -> "Config":
+        """For those of a jobs file. It raises a `ValueError` if they could not stand in the server's."""
+        tables: dict[str, Any] = asdict(self) | {"jobs": jobs}
+        return type(self)(**tables)
+
+    def check_jobs_file(self) -> None:
+        if self.repo.jobs_file and self.jobs:
+            raise ValueError(
+                "repo.jobs_file takes the place of [[jobs]]: move them to that file, and list their labels"
+                " and secrets under [job_limits]"
+            )
+        has_one = self.repo.jobs_file or any(gate.jobs_file for gate in self.gates)
+        if self.job_limits != JobLimits() and not has_one:
+            raise ValueError("[job_limits] bounds the jobs of repo.jobs_file: set that, or delete the table")
 
     def check_gates(self) -> None:
         if self.repo.stopped and all(gate.stopped for gate in self.gates):
@@ -565,8 +609,9 @@ class Config(Section, frozen=True, kw_only=True):
         given = {key: value for key, value in asdict(gate).items() if value not in (None, ())}
         tables, path = asdict(self), gate_path(name)
         del tables["gates"]
-        if gate.jobs or gate.ci:
+        if gate.jobs or gate.ci or gate.jobs_file:
             tables |= {"jobs": (), "ci": None}
+            given["jobs_file"] = gate.jobs_file
         elif self.ci:
             tables["ci"] = self._part_of(self.ci, gate)
         forge = None if gate.gitea or gate.github else self._forge_of(gate)
@@ -595,7 +640,8 @@ class Config(Section, frozen=True, kw_only=True):
 
     def _part_of(self, ci: Ci, gate: OtherGate) -> Ci:
         """The gates that inherit `[ci]` divide its builds, since more would time out in the CI's queue."""
-        shares = self.repo.share + sum(each.share for each in self.gates if not (each.jobs or each.ci))
+        heirs = (each for each in self.gates if not (each.jobs or each.ci or each.jobs_file))
+        shares = self.repo.share + sum(each.share for each in heirs)
         part = int(round(ci.max_builds * gate.share / shares, 6))
         least = min((gate.queue or self.queue).min_workers or 1, ci.max_builds)
         return replace(ci, max_builds=max(part, least))
@@ -626,6 +672,11 @@ class Config(Section, frozen=True, kw_only=True):
             *((self._repository_of(each), each.jobs) for each in self.gates if each.jobs),
         ]
         listed = {(owner, name) for owner, its_jobs in jobs for job in its_jobs for name in job.secrets}
+        limits = [
+            (usual, self.job_limits),
+            *((self._repository_of(each), each.job_limits) for each in self.gates if each.job_limits),
+        ]
+        listed |= {(owner, name) for owner, its_limits in limits for name in its_limits.secrets}
         own = {name for owner, name in listed if owner == repository}
         id = "" if repository == usual else hashlib.sha256(repository.encode()).hexdigest()[:16]
         return Tenant(id, tuple(sorted(own)) if id else (), tuple(sorted({name for _, name in listed} - own)))
@@ -669,6 +720,8 @@ class Config(Section, frozen=True, kw_only=True):
     def _check_ci(self, ci: Ci) -> None:
         if self.jobs:
             raise ValueError("[ci] takes the place of [[jobs]]: keep one of them")
+        if self.repo.jobs_file:
+            raise ValueError("under [ci] the CI defines the jobs, so remove repo.jobs_file")
         if ci.account and not self.forge:
             raise ValueError("ci.account is a login on the forge, so it needs [gitea] or [github]")
         if (self.queue.min_workers or 0) > ci.max_builds:
@@ -690,12 +743,12 @@ class Config(Section, frozen=True, kw_only=True):
 
     @property
     def jobs_file(self) -> str | None:
-        return None
+        return self.repo.jobs_file
 
     @property
     def shards(self) -> int:
         """Workers that one build holds. On a CI it holds one of `max_builds`, whatever its checks."""
-        return 1 if self.ci else sum(job.shards for job in self.voting_jobs)
+        return sum(job.shards for job in self.voting_jobs) or 1
 
     def job_shards(self, shard: int) -> range:
         """All shards of the job that has this one."""
@@ -748,13 +801,18 @@ class Config(Section, frozen=True, kw_only=True):
 
     @property
     def job_digest(self) -> str:
-        """Names the job definitions. A build counts only under the digest that it ran with."""
+        """Names the job definitions. A build counts only under the digest that it ran with.
+
+        If they are left to a jobs file, it names the rules by which that is read.
+        """
         contents = replace(self.checkout, local_folders=())
         # To say `sealed = true` changes nothing about a job.
         jobs = tuple(replace(job, sealed=None) if job.sealed else job for job in self.jobs)
         definition: object = jobs if contents == Checkout() else (jobs, contents)
         if self.ci:
             definition = (sorted(self.ci.checks), self.ci.account, self.ci.error_is_failure)
+        elif not jobs:
+            definition = (self.repo.jobs_file, self.job_limits, contents)
         return hashlib.sha256(msgspec.json.encode(definition, order="sorted")).hexdigest()[:16]
 
 
@@ -791,6 +849,11 @@ def _refuse_removed_keys(tables: dict[str, Any], source: object) -> None:
                     raise TollgateError(f"{source}: delete `{key}` under [[jobs]]. {instead}")
 
 
+def _in_place_of_jobs(tables: dict[str, Any]) -> str:
+    has_file = isinstance(repo := tables.get("repo"), dict) and "jobs_file" in repo
+    return "[ci]" if "ci" in tables else "repo.jobs_file" * has_file
+
+
 def parse_config(text: str, source: object, overrides: Overrides | None = None) -> Config:
     """`overrides` holds keys by table, which replace those in `text`. Those of `jobs` go to its only job."""
     try:
@@ -799,9 +862,10 @@ def parse_config(text: str, source: object, overrides: Overrides | None = None) 
             if isinstance(tables.get(f"{name}s"), dict):
                 raise TollgateError(f"{source}: start each {name} with [[{name}s]], in two brackets")
         for name, values in (overrides or {}).items():
-            if name == "jobs" and "ci" in tables:
+            if name == "jobs" and (instead := _in_place_of_jobs(tables)):
                 if values:
-                    raise TollgateError(f"{source} has [ci], so there is no job to take {', '.join(values)}")
+                    keys = ", ".join(values)
+                    raise TollgateError(f"{source} has {instead}, so there is no job to take {keys}")
                 continue
             table = tables.setdefault(name, [{}] if name == "jobs" else {})
             if values and isinstance(table, list):
@@ -812,7 +876,8 @@ def parse_config(text: str, source: object, overrides: Overrides | None = None) 
                 table.update(values)
         _refuse_removed_keys(tables, source)
         config = msgspec.convert(tables, Config)
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+        config.check_jobs_file()
+    except (ValueError, msgspec.ValidationError) as error:
         raise TollgateError(f"{source}: {explain(error)}") from None
     return config
 

@@ -11,6 +11,7 @@ FAILURES = {
     "parent": "a change that it depends on did not land",
     "unbuildable": "it can't be checked out, or its runs keep ending without a result",
     "refused": "the git host refuses it",
+    "jobs_file": "it leaves the jobs file missing or invalid",
 }
 MOST_LISTED = 5
 HOW_TO_DECLARE = (

@@ -136,6 +136,7 @@ async def _read_live(
             status.get("runs_all_tests", False),
         )
         found.selects_tests = status.get("selects_tests", False)
+        found.jobs_file = (status.get("jobs_file") or {}).get("path", "")
         # A backup that is only looked at never reads main.
         if not status.get("is_backup"):
             require_rewinds_on_record(found)

@@ -158,6 +158,22 @@ async def promote(gate: Gate, change: int, urgent: bool) -> None:
         _print_change(gate, await client.call("POST", f"/v1/changes/{change}/promote", {"urgent": urgent}))
 
 
+@click.command()
+@change_argument
+@click.option("--reason", required=True, help="Why main's jobs can't pass it. This is kept on record.")
+@gate_command
+async def waive(gate: Gate, change: int, reason: str) -> None:
+    """Let change ID, an edit of the jobs file, land once its own jobs pass, without main's.
+
+    It holds for that commit, until main's jobs change. If the change has failed, retry it afterwards.
+    """
+    async with gate.client() as client:
+        reply = await client.call("POST", f"/v1/changes/{change}/waive", {"reason": reason})
+    _print_change(gate, reply)
+    if reply["state"] == "failed":
+        say("The waiver holds once this commit is queued again, by `tollgate retry` or `/merge`.", err=True)
+
+
 def resolve(rev: str) -> tuple[str, str | None]:
     """The commit that `rev` names, and the ref if it is one."""
     if FULL_ID.fullmatch(rev):

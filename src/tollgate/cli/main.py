@@ -31,6 +31,7 @@ SECTIONS = {
     },
     "Run the gate": {
         "promote": ("changes", "Move a change to the front."),
+        "waive": ("changes", "Let an edit of the jobs land without main's."),
         "pause": ("admin", "Stop merging."),
         "resume": ("admin", "Merge again."),
         "take-over": ("admin", "Take the branch from a gate that is gone."),

@@ -227,6 +227,7 @@ def _facts(change: Mapping[str, Any]) -> dict[str, object]:
         "approved by": change["approved_by"],
         "class": change.get("class"),
         "promoted by": change["promoted_by"],
+        "jobs waived by": change.get("waived_by") and f"{change['waived_by']}: {change['waived_because']}",
         "waited": _waited(change),
         "expected": expected(change),
     }

@@ -18,7 +18,8 @@ from yarl import URL
 from tollgate.base.config import Config, load_config, parse_config, resolve_repo
 from tollgate.base.errors import TollgateError
 from tollgate.base.wording import every_file_notice
-from tollgate.cli.options import FOLDER, branch_option, config_option, gate_or_all_option, json_option
+from tollgate.cli.check_jobs import check_local_copy
+from tollgate.cli.options import FOLDER, branch_option, gate_or_all_option, json_option
 from tollgate.cli.output import print_json, print_table, say
 from tollgate.coordinator.signin.provider import Provider
 from tollgate.local.advice import SHARED_LOCKS, advice_on_jobs
@@ -107,15 +108,31 @@ def init(
 
 
 @click.command()
-@config_option
+@click.argument("jobs_file", metavar="[FILE]", required=False, type=click.Path(path_type=Path))
+@click.option("--config", "config_file", type=click.Path(path_type=Path), help="The gate's TOML file.")
+@click.option("--dir", "folder", type=FOLDER, help="With FILE: a gate that `up` started.")
 @gate_or_all_option
 @json_option
-def check(config_file: Path, gate_name: str | None, as_json: bool) -> None:
+def check(
+    jobs_file: Path | None,
+    config_file: Path | None,
+    folder: Path | None,
+    gate_name: str | None,
+    as_json: bool,
+) -> None:
     """Check a configuration, its tokens and certificates, and what its git host allows. Main is not changed.
 
     With [ci], it also runs up to four builds there. Exits 1 if anything fails.
+
+    With FILE, it checks only that local copy of the jobs file. The limits come from --config, or from the
+    gate that --dir or TOLLGATE_URL names.
     """
     log_to_stderr(logging.ERROR)
+    if jobs_file:
+        _report(check_local_copy(jobs_file, config_file, folder, gate_name), as_json)
+        return
+    if not config_file:
+        raise click.UsageError("Missing option '--config', or the FILE that holds the repository's jobs.")
     config = load_config(config_file)
     gates = [config.for_gate(gate_name)] if gate_name else config.every_gate
     if any(gate.ci and not gate.repo.dry_run for gate in gates):
@@ -125,6 +142,10 @@ def check(config_file: Path, gate_name: str | None, as_json: bool) -> None:
     findings += _unset_seals(gates)
     if config.oidc:
         findings.append(_check_provider(Provider(config.oidc, config.security)))
+    _report(findings, as_json, gates)
+
+
+def _report(findings: Sequence[Finding], as_json: bool, gates: Iterable[Config] = ()) -> None:
     if as_json:
         print_json(findings)
     else:

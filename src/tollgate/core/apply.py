@@ -6,7 +6,7 @@ from itertools import filterfalse
 
 import msgspec
 
-from tollgate.core import apply_orders, diffs, urgency
+from tollgate.core import apply_jobs, apply_orders, diffs, urgency
 from tollgate.core import records as r
 from tollgate.core.appeals import apply_appeals
 from tollgate.core.limits import MOST_OFF_MAIN
@@ -47,6 +47,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.Assembled():
             candidate = state.candidates[record.candidate]
             _set_tree(state, candidate, record.tree)
+            apply_jobs.assembled(state, candidate, record)
             for build in state.builds_of(candidate):
                 _count_attempt(state, build)
         case r.Planned():
@@ -80,9 +81,11 @@ def apply(state: State, record: r.Record) -> None:
             _end_build(state, record)
         case r.Conflicted():
             candidate = state.candidates[record.candidate]
-            candidate.broken, candidate.conflicts = "conflict", record.paths
+            candidate.broken = "jobs_file" if record.breaks_jobs_file else "conflict"
+            candidate.conflicts = record.paths
             candidate.rivals, candidate.note = record.rivals, record.note
-            _void(state, candidate.children.values(), f"change {candidate.change} does not merge there")
+            what = "breaks the jobs file" if record.breaks_jobs_file else "does not merge there"
+            _void(state, candidate.children.values(), f"change {candidate.change} {what}")
         case r.Refused():
             candidate = state.candidates[record.candidate]
             candidate.broken, candidate.note = "refused", record.note
@@ -95,6 +98,7 @@ def apply(state: State, record: r.Record) -> None:
             _approve(state, record)
             apply_appeals.approved(state, state.changes[record.approval.id])
             _inherit(state, state.changes[record.approval.id])
+            apply_jobs.approved(state, state.changes[record.approval.id])
         case r.KeyAdded():
             change = state.changes[record.change]
             change.other_keys += (record.key,)
@@ -109,6 +113,7 @@ def apply(state: State, record: r.Record) -> None:
             state.unsaved.add(change.id)
             change.note, change.withdrawn_by = record.note, record.by
             apply_appeals.taken_back(state, change)
+            state.waivers.pop(change.commit, None)
         case r.Explained():
             change = state.changes[record.change]
             change.because_of, change.evidence = record.because_of, record.evidence
@@ -176,12 +181,20 @@ def apply(state: State, record: r.Record) -> None:
         case r.Reached():
             _reach(state, set(record.commits))
         case r.Configured():
-            if record.job != state.job:
-                state.passes.clear()
-            state.job, state.merge_method = record.job, record.merge_method
-            state.selects_tests, state.shows_every_file = record.selects_tests, record.shows_every_file
+            apply_jobs.configured(state, record)
+            state.merge_method = record.merge_method
             tree = state.root.tree if state.main else None
             _new_root(state, record.root, state.main, tree, "the job definitions or the merge method changed")
+        case r.JobsDefined():
+            apply_jobs.defined(state, record)
+        case r.JobsForgotten():
+            apply_jobs.forgotten(state, record)
+        case r.Waived():
+            apply_jobs.waived(state, record)
+            if (waived := state.changes.get(record.change)) and waived.state == "queued":
+                edits = [id for id in waived.candidates if id in state.candidates]
+                edits = [id for id in edits if state.candidates[id].replaces == record.waiver.jobs]
+                _void(state, edits, f"main's jobs were waived for change {waived.id}")
         case r.Elected():
             if record.jobs_say_sealed:
                 state.awaits_sealing_choice = False
@@ -495,6 +508,9 @@ def _land(state: State, record: r.Landed) -> None:
         for id in step.changes:
             change = _end_change(state, id, "merged", record.at)
             change.merged_as, change.build, change.note = commit, step.build, step.note_for(id)
+            if not new_root.is_waived:
+                change.waiver = None
+        apply_jobs.main_has(state, state.jobs_of(new_root))
     _meet_needs(state, {id for step in state.landing.steps for id in step.changes})
     if sequels := state.landing.sequels:
         state.confirmed = Confirmed(record.landing, sequels, record.later_commits, state.landing.changes[-1])
@@ -508,6 +524,7 @@ def _new_root(state: State, id: int, main: str, tree: str | None, why: str) -> N
     state.main = main
     _prune(state, state.candidates.get(state.root_id))
     state.candidates[id] = Candidate(id=id, parent=None, change=None, depth=0, tree=tree)
+    state.candidates[id].jobs = state.job if state.job_rules else ""
     state.root_id, state.next_candidate = id, id + 1
     state.main_passed = False
 
@@ -516,7 +533,7 @@ def _extend(state: State, record: r.Extended) -> None:
     parent, id = state.candidates[record.parent], record.candidate
     change = state.changes[record.change]
     candidate = Candidate(id=id, parent=parent.id, change=change.id, depth=parent.depth + 1)
-    state.candidates[id] = candidate
+    state.candidates[id], candidate.jobs = candidate, parent.jobs
     candidate.broken = "parent" if record.lacks_parent else None
     inherited = 1 if parent.id == state.root_id else parent.patience
     candidate.patience = max(inherited, state.patience.get(change.commit, 1))
@@ -555,6 +572,7 @@ def _plan(state: State, record: r.Planned) -> None:
         subject=record.subject,
         quarantine=record.quarantine or "",
         withheld=record.withheld or (),
+        beside=record.beside or None,
         planned_at=record.at,
         planned_in=state.epoch,
     )
@@ -591,7 +609,8 @@ def _end_shard(state: State, build: Build, result: ShardResult) -> None:
         _note_named(state, build, result.test)
     else:
         # A job that tests only what changed has nothing to do on main.
-        if result.silence is not None and build.kind != "main" and not build.is_short:
+        is_usual = build.kind != "main" and not build.is_short and build.job == state.job
+        if result.silence is not None and is_usual:
             passes = state.passes.setdefault(result.shard, Passes())
             passes.add(result.seconds, result.silence, state.thresholds)
         if not state.thresholds.whole_results:

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from tollgate.base.config import Job
+from tollgate.base.jobs_file import JobSet
 from tollgate.core.model import Focus, Landing
 
 
@@ -57,6 +58,8 @@ class Dispatch(Struct, frozen=True):
     may_be_deadly: bool = False
     # As `Build.may_select`.
     may_select: bool = False
+    # Set if they come from a jobs file.
+    jobs: JobSet | None = None
     aside: Aside | None = None
     # The tests that its job may excuse. The leader fills this in, since only git knows what the tree edits.
     quarantined: tuple[str, ...] = ()

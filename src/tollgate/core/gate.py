@@ -6,13 +6,14 @@ acting on its effects or answering anyone. If they can't be stored, throw the ga
 
 import contextlib
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.base.config import Config
+from tollgate.base.jobs_file import BadJobsFile, Found
 from tollgate.base.wording import FORCED_OFF
 from tollgate.core import diffs, giving_way, rules, scopes, stalls, timed_pauses, urgency
 from tollgate.core import records as r
@@ -20,6 +21,8 @@ from tollgate.core.appeals.rebuilds import Rebuilds
 from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.effects import Effect, Release
 from tollgate.core.fallback import Fallback, StandIn
+from tollgate.core.job_edits import JobEdits
+from tollgate.core.job_sets import NO_JOBS
 from tollgate.core.landings import finish_records, record_push, to_land_apart
 from tollgate.core.ledger import Ledger
 from tollgate.core.limits import MOST_KEYS
@@ -27,6 +30,7 @@ from tollgate.core.model import (
     FIRST,
     MAX_SYMPTOMS,
     Build,
+    Candidate,
     Ending,
     LabelLimit,
     LandedWork,
@@ -63,6 +67,7 @@ RED_EVIDENCE = 4
 APPEALED_PER_CHANGE = 10
 # After these the policy is made anew.
 _UPHEAVALS = {r.MainMoved, r.Configured, r.Promoted, r.Voided, r.Refused, r.Restored, r.Recovered, r.Arrived}
+_UPHEAVALS.add(r.Waived)
 
 
 class Ready(Struct):
@@ -105,10 +110,15 @@ class Gate:
         self._stand_in, self._fallback = plain and partial(StandIn, plain), Fallback(state)
         self._job_digest = config.job_digest
         self._kinds_of_job = config.selects_tests, config.shows_every_file
-        self._ledger = Ledger(state)
-        self._ledger.config = config
+        self._ledger = Ledger(config, state)
+        self.job_sets = self._ledger.job_sets
         self.requests = Requests(self._ledger)
         self.planner = Planner(config, self._ledger, self.pauses)
+        self._job_edits = JobEdits(config, self._ledger, self.pauses, self.planner)
+        self._followed_jobs = self.job_sets.main
+        self.pauses.follow_jobs(self._followed_jobs)
+        # By digest, what the pool lacks for jobs that are not main's.
+        self._shortages: Mapping[str, str] = {}
         self._outside_losses = OutsideLosses(self._ledger, self.planner.controls, self.pauses)
         self._outage_watch = OutageWatch(self._ledger, self.planner)
         self._right_of_way = giving_way.RightOfWay(state, self.planner)
@@ -121,7 +131,7 @@ class Gate:
         self._rebuilds = Rebuilds(config, self._ledger)
         self.sides = Sides(self._ledger)
         # The real one is made at the first step, where it may raise.
-        self.policy: Policy = Idle(config, state, state.memories.get(config.queue.policy, {}))
+        self.policy: Policy = Idle(self._followed_jobs, state, state.memories.get(config.queue.policy, {}))
         self._policy_is_stale, self._is_searching = True, False
         self._unobserved: list[r.Record] = []
         self._noted = 0
@@ -144,8 +154,11 @@ class Gate:
     def _is_configured(self) -> bool:
         """A job whose text is the same may still get another diff, and its earlier builds are then void."""
         state, config = self.state, self._config
+        if config.repo.jobs_file:
+            return (state.job_rules, state.merge_method) == (self._job_digest, config.repo.merge_method)
         on_record = state.job, state.merge_method, state.selects_tests, state.shows_every_file
-        return on_record == (self._job_digest, config.repo.merge_method, *self._kinds_of_job)
+        wanted = self._job_digest, config.repo.merge_method, *self._kinds_of_job
+        return on_record == wanted and not state.job_rules
 
     def _adopt_builds(self) -> None:
         state, ledger = self.state, self._ledger
@@ -182,11 +195,13 @@ class Gate:
         arrived: Sequence[int] = (),
         reached: Sequence[str] = (),
         forced: bool = False,
+        jobs: Found | None = None,
     ) -> None:
         """The origin's main, read just now with no landing in flight. Call `step` at once.
 
         If it has moved: `arrived` are the queued changes that it holds, and `reached` the commits
         that it holds and that the others cover. It is `forced` if it lacks the state's main.
+        Under `repo.jobs_file`, `jobs` are what it has there.
         """
         state, ledger = self.state, self._at(now)
         if state.landing is not None:
@@ -201,27 +216,42 @@ class Gate:
             ledger.write(r.MainMoved(now, commit, tree, state.next_candidate, forced=forced))
             ledger.cancel_void(scouts_too=True)
             self.planner.hand_merges.main_moved()
-        self.configure(now)
+        self.configure(now, jobs)
         self.pauses.end(*MAIN_IN_DOUBT)
         self._main_is_fresh = True
 
-    def configure(self, now: float) -> None:
-        """Puts an edit of the jobs, or of the merge method, on record."""
-        if not self._is_configured():
-            config, root = self._config, self.state.next_candidate
-            job, method = config.job_digest, config.repo.merge_method
-            self._at(now).write(
-                r.Configured(
-                    now,
-                    job,
-                    config.shards,
-                    method,
-                    root,
-                    config.runs_all_tests,
-                    config.movable_shards,
-                    *self._kinds_of_job,
-                )
+    def configure(self, now: float, found: Found | None = None) -> None:
+        """Puts an edit of the jobs that has not come through the queue, or of the merge method, on record."""
+        job, jobs = self._job_edits.main_read(found) if found else (self._job_digest, None)
+        if self._is_configured() and job == self.state.job:
+            return
+        config = self._config.with_jobs(jobs.jobs) if jobs else self._config
+        self._at(now).write(
+            r.Configured(
+                now,
+                job,
+                config.shards,
+                config.repo.merge_method,
+                self.state.next_candidate,
+                config.runs_all_tests,
+                config.movable_shards,
+                config.selects_tests,
+                config.shows_every_file,
+                config.repo.jobs_file or "",
+                self._job_digest if found else "",
+                jobs,
             )
+        )
+        self._ledger.cancel_void()
+        self._follow_jobs()
+
+    def _follow_jobs(self) -> None:
+        """The pool follows main's jobs too, and then counts its workers again."""
+        if (jobs := self.job_sets.main) is not self._followed_jobs:
+            self._policy_is_stale |= jobs.shards != self._followed_jobs.shards
+            self._followed_jobs = jobs
+            self.pauses.follow_jobs(jobs)
+            self.planner.follow_jobs(jobs)
 
     def arrived(self, now: float, commit: str, id: int) -> None:
         """To tell of many in turns: after `doubt_main`, and before the `main_read` of that commit."""
@@ -245,6 +275,7 @@ class Gate:
         landing = self.state.landing
         assert landing is not None
         record_push(self._at(now), commits)
+        self._follow_jobs()
         self.pauses.push_taken()
         for sequel in landing.sequels:
             for rejection in sequel.rejections:
@@ -309,38 +340,51 @@ class Gate:
         """The first change, and why the leader keeps failing to prepare a build for it."""
         self._front_trouble = trouble
 
-    def assembled(self, now: float, candidate_id: int, tree: str) -> None:
-        """A new leader merges again what its predecessor had merged, and reports that too."""
+    def assembled(self, now: float, candidate_id: int, tree: str, jobs: Found | None = None) -> None:
+        """A new leader merges again what its predecessor had merged, and reports that too.
+
+        Under `repo.jobs_file`, report parents first, with the `jobs` in the tree if they may be others.
+        """
         candidate, ledger = self.state.candidates.get(candidate_id), self._at(now)
         if candidate is None or candidate.broken or candidate.tree == tree:
             return
         if candidate.tree is not None:
             self._disown(candidate_id)
             return
-        ledger.write(r.Assembled(now, candidate_id, tree))
-        for build in self.state.builds_of(candidate):
-            if build.live:
+        builds = self.state.builds_of(candidate)
+        if isinstance(jobs, BadJobsFile):
+            self._break(candidate, r.Conflicted(now, candidate_id, (), note=str(jobs), breaks_jobs_file=True))
+        elif self.state.job_rules and not candidate.probe:
+            self._job_edits.assembled(candidate, tree, jobs)
+        else:
+            ledger.write(r.Assembled(now, candidate_id, tree))
+        for build in builds:
+            if build.live and candidate.tree:
                 ledger.dispatch(build)
 
     def conflicted(
         self, now: float, candidate_id: int, paths: Sequence[str], rivals: Sequence[int] = (), note: str = ""
     ) -> None:
-        candidate, ledger = self.state.candidates.get(candidate_id), self._at(now)
-        if candidate is None or candidate.broken:
+        self._at(now)
+        if (candidate := self.state.candidates.get(candidate_id)) is None or candidate.broken:
             return
         if candidate.tree is not None:
             self._disown(candidate_id)
             return
-        ledger.write(r.Conflicted(now, candidate_id, tuple(paths), tuple(rivals), note))
+        self._break(candidate, r.Conflicted(now, candidate_id, tuple(paths), tuple(rivals), note))
+
+    def _break(self, candidate: Candidate, record: r.Conflicted) -> None:
+        ledger = self._ledger
+        ledger.write(record)
         for build in self.state.builds_of(candidate):
             if build.live:
-                ledger.fail(build, "conflict")
+                ledger.fail(build, "jobs_file" if record.breaks_jobs_file else "conflict")
         # Scouts on top of a void candidate were upset before, and are only now stranded.
         ledger.cancel_void(look_at_all=candidate.branches > 0)
 
     def scoped(self, now: float, build_id: int, called: scopes.Called | None) -> None:
         """With None, the build runs every job. May be late or repeated."""
-        ledger, config = self._at(now), self._config
+        ledger, config = self._at(now), self._followed_jobs
         if (build := ledger.build(build_id)) and build.state == "waiting" and not build.is_scoped:
             ledger.scope(build, scopes.left_out(self.state, config, build, called))
             ledger.dispatch(build)
@@ -380,15 +424,19 @@ class Gate:
     # The pool.
 
     def pool_changed(self, live_workers: int, machines: int, limit: LabelLimit | None = None) -> None:
-        self._scarce.pool_counted(self._config, live_workers, machines, limit)
+        self._scarce.pool_counted(self._followed_jobs, live_workers, machines, limit)
+
+    def pool_lacks(self, shortages: Mapping[str, str]) -> None:
+        """By digest, why the jobs of an edit can't run."""
+        self._shortages = shortages
 
     def hang_limit(self, shard: int) -> HangLimit:
         """Any change can move a test to another shard, so a job's shards share what they have learnt."""
-        passes = self.state.passes
-        if shard not in passes or self.state.job != self._job_digest:
+        state, passes, config = self.state, self.state.passes, self.job_sets.main
+        if shard not in passes or self._job_digest != (state.job_rules or state.job):
             return UNLEARNT
-        limit = widest([passes[each].limit for each in self._config.job_shards(shard) if each in passes])
-        return limit.at_least([job for job in self._config.voting_jobs for _ in range(job.shards)][shard])
+        limit = widest([passes[each].limit for each in config.job_shards(shard) if each in passes])
+        return limit.at_least([job for job in config.voting_jobs for _ in range(job.shards)][shard])
 
     def changes_in(self, build_id: int) -> set[int] | None:
         """Those of the build's changes that have not merged. None once it is archived."""
@@ -408,7 +456,7 @@ class Gate:
         unserved = sum(
             not any(build.state in served for build in state.builds_of(change)) for change in front
         )
-        return max(self.pauses.min_workers, self._ledger.workers_wanted + unserved * self._config.shards)
+        return max(self.pauses.min_workers, self._ledger.workers_wanted + unserved * self.planner.shards)
 
     def tests_withheld(self, now: float, build_id: int, withheld: tuple[Withheld, ...]) -> None:
         """Call it before the build goes to the workers."""
@@ -517,13 +565,14 @@ class Gate:
             return
         if build is not None and rules.result_counts(self.state, build, result):
             if result.outcome == "timeout":
-                result = replace(result, job_shards=tuple(self._config.job_shards(result.shard)))
+                of_job = self.job_sets.of(build.job).job_shards(result.shard)
+                result = replace(result, job_shards=tuple(of_job))
             self._at(now).write(r.ShardEnded(now, build_id, result))
             self._settle(build)
 
     def _settle(self, build: Build) -> None:
         failure = build.failure
-        if rules.has_passed(build):
+        if rules.has_passed(build) and self._job_edits.may_pass(build):
             self._ledger.end(r.BuildEnded(self._ledger.now, build.id, "passed"))
         elif failure and (not build.unfinished or build.fail_fast):
             self._ledger.fail(build, "timeout" if failure.outcome == "timeout" else "tests")
@@ -531,7 +580,7 @@ class Gate:
     def move_shard(self, now: float, build_id: int, shard: int, seat: Seat, why: str, died: bool) -> bool:
         """Whether `seat` now has that lost shard. If not, report the build as lost."""
         build = self.state.builds.get(build_id)
-        if build is None or shard not in self._config.movable_shards:
+        if build is None or shard not in self.job_sets.of(build.job).movable_shards:
             return False
         if may := lost_shards.may_move(self.state, build, shard, seat, died=died):
             self._at(now).write(r.ShardMoved(now, build_id, shard, seat, why, died))
@@ -588,8 +637,8 @@ class Gate:
         state, ledger, pauses = self.state, self._at(now), self.pauses
         self.planner.begin_pass(main_is_fresh=self._main_is_fresh)
         self._main_is_fresh = False
-        self._scarce.measure(self._config)
-        self._scarce.replan(self._config)
+        self._scarce.measure(self._followed_jobs)
+        self._scarce.replan(self._followed_jobs)
         if not (pauses.workers or pauses.find("counting_workers")) and (lost := losses.pool_lost(state, now)):
             ledger.write(lost)
         pause_due = timed_pauses.follow_clock(ledger, time_of_day or now)
@@ -603,16 +652,18 @@ class Gate:
             wakes.append(now)
         elif state.main and self._is_configured():
             pauses.forget_stale_refusal(now)
+            self._follow_edits()
             try:
                 wakes += self._plan()
             except _PolicyRaised as raised:
                 error, self._policy_is_stale = raised.error, True
                 self._fallback.policy_raised()
                 wakes.append(now + 1)
+            self._follow_edits()
             wakes += [self._use_spare_workers(), self.sides.step(now, may_start=pauses.may_build)]
             wakes += [ledger.dispatch_due(), pauses.retry_at if pauses.retry_at > now else None]
         self._policy_error = error
-        self._scarce.measure(self._config)
+        self._scarce.measure(self._followed_jobs)
         pauses.end("content_host", "cant_build")
         if (why := self._why_front_cant_build()) and (awaited := state.awaited):
             pauses.begin(Pause("cant_build", why, awaited.id))
@@ -626,7 +677,14 @@ class Gate:
             ready.wake_at = now
         return ready
 
+    def _follow_edits(self) -> None:
+        if self.state.job_rules:
+            self._job_edits.step()
+            self._note_records()
+
     def _why_front_cant_build(self) -> str | None:
+        if self._shortages and (front := self.state.front) and front.jobs in self._shortages:
+            return f"it edits the jobs, and the pool has too few workers: {self._shortages[front.jobs]}"
         if self._front_trouble and self.state.is_awaited(self._front_trouble[0]):
             return self._front_trouble[1]
         return stalls.refusal_at_front(self.state) if self._config.ci else None
@@ -693,6 +751,8 @@ class Gate:
             self._ledger.write(self._unrevised(self._archived))
             self._archived = None
         trial_due = None if self._config.ci else self._outside_losses.step()
+        if state.job == NO_JOBS:
+            self._job_edits.repair()
         if not self.pauses.may_build:
             return [trial_due]
         outage_due = self._outage_watch.step(unobserved)
@@ -748,7 +808,7 @@ class Gate:
         if self._stand_in and self._fallback.reason:
             make_policy = self._stand_in
         with self._in_policy():
-            self.policy = make_policy(self._config, state, self.policy.memory)
+            self.policy = make_policy(self.job_sets.main, state, self.policy.memory)
         self._policy_is_stale, self._is_searching = False, is_searching
 
     @contextlib.contextmanager

@@ -2,6 +2,7 @@
 
 from typing import Protocol
 
+from tollgate.core.job_sets import JobSets
 from tollgate.core.model import Change, Pause, PauseKind
 from tollgate.core.refusals import HostTrial
 from tollgate.core.state import State
@@ -57,6 +58,8 @@ class GateView(Protocol):
     def state(self) -> State: ...
     @property
     def pauses(self) -> PausesView: ...
+    @property
+    def job_sets(self) -> JobSets: ...
     @property
     def planner(self) -> PlannerView: ...
     @property

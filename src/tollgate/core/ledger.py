@@ -15,8 +15,9 @@ from tollgate.core import records as r
 from tollgate.core import scopes
 from tollgate.core.apply import apply
 from tollgate.core.effects import Assemble, Dispatch, Effect, Release, Scope
+from tollgate.core.job_sets import JobSets
 from tollgate.core.model import Base, Build, BuildKind, Candidate, Reason, ShardResult
-from tollgate.core.rules import RuleViolation
+from tollgate.core.rules import RuleViolation, has_passed
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, proof
 from tollgate.core.verdicts import lost_builds as losses
@@ -46,15 +47,28 @@ def _went_on(build: Build, result: ShardResult) -> bool:
     return 2 * min(named_at, default=result.seconds) < result.seconds
 
 
+def _jobs_to_try(state: State, candidate: Candidate) -> str:
+    """The chain builds of an edit run the set that it last did not pass. See `job_edits`."""
+    sets = state.sets_of(candidate)
+    if len(sets) == 1:
+        return sets[0]
+    ended = (each for each in state.builds_of(candidate) if each.kind == "chain" or each.beside)
+    for build in sorted(ended, key=lambda each: -each.ended_index):
+        if build.job in sets and build.state == "failed":
+            return build.job
+        if build.kind == "chain" and build.state == "cancelled" and has_passed(build):
+            return next(each for each in sets if each != build.job)
+    return sets[0]
+
+
 _OF_A_BUILD = (r.Planned, r.Started, r.SymptomSeen, r.ShardEnded, r.BuildEnded)
 
 
 class Ledger:
-    def __init__(self, state: State) -> None:
-        self.state = state
+    def __init__(self, config: Config, state: State) -> None:
+        self.state, self.job_sets = state, JobSets(config, state)
         self.now = 0.0
-        # Main's job definitions, and their digest and the index at which their `paths` last went on record.
-        self.config: Config | None = None
+        # The digest of main's jobs, and the index at which their `paths` last went on record.
         self._declared = ("", 0)
         self.records: list[r.Record] = []
         self.effects: list[Effect] = []
@@ -127,10 +141,11 @@ class Ledger:
                 self.unplaced = {id: at for id, at in self.unplaced.items() if id in self.state.live_builds}
 
     def planned(
-        self, candidate: Candidate, kind: BuildKind, shards: int, priority: int, why: str, base: Base
+        self, candidate: Candidate, kind: BuildKind, priority: int, why: str, base: Base
     ) -> r.Planned:
         """The record of the next build, for `begin`."""
         state = self.state
+        job = _jobs_to_try(state, candidate) if kind == "chain" else state.jobs_of(candidate)
         return r.Planned(
             at=self.now,
             build=state.next_build,
@@ -138,8 +153,8 @@ class Ledger:
             candidate=candidate.id,
             base=base.commit,
             landed_since=state.root.depth - base.depth,
-            job=state.job,
-            shards=shards,
+            job=job,
+            shards=self.job_sets.shards(job),
             fail_fast=True,
             priority=priority,
             why=why,
@@ -221,15 +236,15 @@ class Ledger:
     def scope(self, build: Build, skipped: tuple[int, ...]) -> None:
         state, wanted = self.state, _workers_wanted(build)
         digest, index = self._declared
-        if self.config and (digest != state.job or state.index > index + scopes.DECLARED_EVERY):
-            self.write(scopes.declaration(self.now, state.job, self.config))
+        if digest != state.job or state.index > index + scopes.DECLARED_EVERY:
+            self.write(scopes.declaration(self.now, state.job, self.job_sets.main))
             self._declared = state.job, state.index
         self.write(r.Scoped(self.now, build.id, skipped))
         self.workers_wanted += _workers_wanted(build) - wanted
 
     def dispatch(self, build: Build) -> None:
-        if self.config and scopes.is_unscoped(self.config, build):
-            if isinstance(settled := scopes.settle(self.state, self.config, build), Scope):
+        if scopes.is_unscoped(config := self.job_sets.main, build):
+            if isinstance(settled := scopes.settle(self.state, config, build), Scope):
                 self.effects.append(settled)
                 return
             self.scope(build, settled)
@@ -300,6 +315,7 @@ class Ledger:
                 focus=build.focus,
                 may_be_deadly=losses.may_be_deadly(self.state, candidate),
                 may_select=build.may_select,
+                jobs=self.state.job_sets.get(build.job),
             )
         )
 

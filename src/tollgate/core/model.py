@@ -35,12 +35,13 @@ Purpose = Literal[
     "canary",
     "proof",
     "proof_control",
+    "other_jobs",
     # Only for the run of a side build, which is never among the state's builds.
     "try",
     "advice",
 ]
 BuildState = Literal["waiting", "running", "passed", "failed", "cancelled", "lost"]
-Reason = Literal["tests", "conflict", "parent", "timeout", "unbuildable", "refused"]
+Reason = Literal["tests", "conflict", "parent", "timeout", "unbuildable", "refused", "jobs_file"]
 PauseKind = Literal[
     "admin",
     "deadly_builds",
@@ -52,6 +53,7 @@ PauseKind = Literal[
     "counting_workers",
     "too_few_workers",
     "sealing_choice",
+    "jobs_file",
     "forge",
     "pull_request",
     "push_refused",
@@ -104,6 +106,15 @@ class Membership(Struct, frozen=True, omit_defaults=True, gc=False):
     owner: str
     # The cap that it was admitted under. 0 for a revert or a change that returns, which are never held.
     cap: int = 0
+
+
+class Waiver(Struct, frozen=True, gc=False):
+    """An admin's word that an edit of the jobs need not pass main's."""
+
+    by: str
+    reason: str
+    # The digest of the jobs that main had then. It waives no others.
+    jobs: str
 
 
 class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
@@ -198,6 +209,7 @@ class Change(Approval, kw_only=True):
     is_called_off: bool = False
     promoted_by: str = ""
     withdrawn_by: str = ""
+    waiver: Waiver | None = None
     # The builds that have it as their last change.
     builds: list[int] = field(default_factory=list)
     candidates: list[int] = field(default_factory=list)
@@ -270,7 +282,7 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     # None until it is assembled.
     tree: str | None = None
     # Why it can't be assembled, with the paths that conflict. One that the host has refused keeps its tree.
-    broken: Literal["conflict", "parent", "refused"] | None = None
+    broken: Literal["conflict", "parent", "refused", "jobs_file"] | None = None
     conflicts: tuple[str, ...] = ()
     rivals: tuple[int, ...] = ()
     # As in the records `Conflicted` and `Refused`.
@@ -287,6 +299,11 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     branches: int = 0
     # How many times the learnt limit for hangs its builds get.
     patience: int = 1
+    # Under `repo.jobs_file`: the digest of the jobs in its tree, which is a guess until it is assembled.
+    jobs: str = ""
+    # If its change edits them: its parent's digest, and whether an admin has waived those. See `job_edits`.
+    replaces: str = ""
+    is_waived: bool = False
     builds: list[int] = field(default_factory=list)
 
 
@@ -408,6 +425,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     withheld: tuple[Withheld, ...] = ()
     # A control runs the tests of this change.
     subject: int | None = None
+    # For the purpose `other_jobs`: the chain build that can't pass without it.
+    beside: int | None = None
     # A red main or an outage explains whatever fails in it. It blames nobody, and shows no flake.
     excused: bool = False
     # Only a row of failures speaks for that outage. A broken change makes one too, so it helps nobody land.

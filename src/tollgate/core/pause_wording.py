@@ -26,6 +26,10 @@ SENTENCES: dict[PauseKind, str] = {
     "origin": "{detail}",
     "main_unread": "the origin has not been read yet",
     "rereading_main": "main is being read from the origin",
+    "jobs_file": (
+        "main has no jobs that the gate can run: {detail}. Push a fix to main, or approve one and run"
+        " `tollgate waive ID --reason TEXT` and `tollgate promote ID --urgent`"
+    ),
     "counting_workers": "the new leader is counting the workers",
     "too_few_workers": "too few workers: {detail}",
     "forge": "the forge can't clear pull requests for landing: {detail}",

@@ -48,6 +48,8 @@ STOPS: dict[PauseKind, Stops] = {
     "origin": Stops.DECISIONS,
     "main_unread": Stops.BUILDS,
     "rereading_main": Stops.DECISIONS,
+    # An urgent change may repair it: see `job_edits`.
+    "jobs_file": Stops.BUILDS,
     "counting_workers": Stops.BUILDS,
     "too_few_workers": Stops.BUILDS,
     "forge": Stops.ROUTINE_DECISIONS,
@@ -69,11 +71,10 @@ PASSING = frozenset[PauseKind](["main_unread", "rereading_main", "counting_worke
 class Pauses:
     def __init__(self, config: Config, state: State) -> None:
         self._state, self._gate_flag = state, gate_flag(config.name_among_several)
-        self.min_workers = max(config.queue.min_workers or 0, config.shards)
-        self._shards, self.branch = config.shards, config.repo.branch
+        self.branch = config.repo.branch
         self._silent_jobs = config.silent_on_sealing
+        self.follow_jobs(config)
         # Those that whole builds can use at once.
-        self._config = config
         self.workers = 0
         self.machines = 0
         # No build of every job could run, though builds that leave some out go on.
@@ -99,6 +100,10 @@ class Pauses:
         if config.repo.dry_run:
             self.begin(Pause("dry_run"))
 
+    def follow_jobs(self, of_main: Config) -> None:
+        self._config, self.shards = of_main, of_main.shards
+        self.min_workers = max(of_main.queue.min_workers or 0, self.shards)
+
     def begin(self, pause: Pause) -> None:
         """It holds until `end`, or until this leader's term ends. It replaces one of the same kind."""
         self._of_this_term[pause.kind] = pause
@@ -114,7 +119,7 @@ class Pauses:
         self.workers, self.machines, least = workers, machines, least or self.min_workers
         self.end("counting_workers", "too_few_workers")
         if limit:
-            self.workers, workers = limit.builds * self._shards, limit.workers
+            self.workers, workers = limit.builds * self.shards, limit.workers
         if limit and limit.shortage:
             self.begin(Pause("too_few_workers", limit.shortage))
         elif workers < least:
@@ -245,7 +250,9 @@ class Pauses:
         return all(STOPS[other] < Stops.BUILDS for other in self._holding() if other != kind)
 
     def may_decide(self, *, urgent: bool) -> bool:
-        return self._stops < (Stops.DECISIONS if urgent else Stops.ROUTINE_DECISIONS)
+        if urgent:
+            return all(STOPS[kind] < Stops.DECISIONS for kind in self._holding() if kind != "jobs_file")
+        return self._stops < Stops.ROUTINE_DECISIONS
 
     @property
     def reason(self) -> str | None:

@@ -41,16 +41,14 @@ class Planner:
     def __init__(self, config: Config, ledger: Ledger, pauses: Pauses) -> None:
         self._state = ledger.state
         self.state: StateView = ledger.state
-        self.shards = config.shards
-        # Those whose jobs are expected to honour a `Focus`.
-        self.focusing_shards = config.focusing_shards
+        self.follow_jobs(ledger.job_sets.main)
         # A squashed commit holds one change, so no pass can carry another.
         self.max_carry = 1 if config.repo.merge_method == "squash" else config.queue.max_carry
         self._ledger, self._pauses = ledger, pauses
         # A team's own CI counts as one machine, and may not stop a run that the gate has cancelled.
         self._may_be_early = not (config.queue.confirm_first or config.ci)
         # The core's own. A policy has `suspect`.
-        self.controls = ControlPlanner(ledger, pauses, config.shards)
+        self.controls = ControlPlanner(ledger, pauses)
         self.hand_merges = HandMerges(ledger, has_forge=bool(config.forge))
         self._pass_began = 0
         self.refusals = Refusals(ledger, pauses)
@@ -59,6 +57,11 @@ class Planner:
         self._put_off: dict[int, tuple[float, int, int | None, bool]] = {}
         # What the first change's trial was last worked out for, when, and until when that holds.
         self._head_rest: tuple[tuple[int, ...], float, float] = ((), 0.0, 0.0)
+
+    def follow_jobs(self, of_main: Config) -> None:
+        self.shards = of_main.shards
+        # Those whose jobs are expected to honour a `Focus`.
+        self.focusing_shards = of_main.focusing_shards
 
     def begin_pass(self, *, main_is_fresh: bool) -> None:
         self._pass_began = self._state.index
@@ -167,12 +170,15 @@ class Planner:
         rules.check_start(state, candidate, kind, only, self.shards)
         if focus:
             rules.check_focus(kind, focus)
+        # A policy counts in the shards of main's jobs, and a candidate behind an edit has others.
+        shards = self._ledger.job_sets.shards(state.jobs_of(candidate))
+        only = tuple(sorted({shard % shards for shard in only})) if len(only) < self.shards else ()
         if focus and not focus.then_rest:
-            only = only or tuple(range(self.shards))
-        elif len(only) == self.shards:
+            only = only or tuple(range(shards))
+        elif len(only) == shards:
             only = ()
         base = diffs.base_for(state, candidate) if kind == "chain" else diffs.main_as_base(state)
-        planned = self._ledger.planned(candidate, kind, self.shards, priority, why, base)
+        planned = self._ledger.planned(candidate, kind, priority, why, base)
         planned = replace(planned, fail_fast=fail_fast, only=only, purpose=purpose)
         return self._ledger.begin(replace(planned, focus=focus) if focus else planned)
 

@@ -7,6 +7,7 @@ from typing import Any, Literal, get_args
 import msgspec
 from msgspec import UNSET, Struct, UnsetType
 
+from tollgate.base.jobs_file import JobSet
 from tollgate.core.ci_runs import Check, CiRun
 from tollgate.core.model import (
     Approval,
@@ -22,6 +23,7 @@ from tollgate.core.model import (
     Seat,
     ShardResult,
     Symptom,
+    Waiver,
 )
 from tollgate.core.old_ladders import Cited, Setback, Setup, Witness
 from tollgate.core.quarantine.model import QuarantinedTest, Withheld
@@ -67,6 +69,30 @@ class Configured(Fact, frozen=True):
     # Some job declares `selects_tests`, and some job declares neither. See `diffs`.
     selects_tests: bool = False
     shows_every_file: bool = False
+    # Under `repo.jobs_file`: its path, the digest of the server's rules for it, and main's jobs, if any.
+    jobs_file: str = ""
+    job_rules: str = ""
+    jobs: JobSet | None = None
+
+
+class JobsDefined(Fact, frozen=True):
+    """A candidate's jobs file has jobs that are new."""
+
+    jobs: JobSet
+
+
+class JobsForgotten(Fact, frozen=True):
+    """No build runs these any more."""
+
+    digests: tuple[str, ...]
+
+
+class Waived(Fact, frozen=True):
+    """It holds for that change's commit, under any approval, until main's jobs are others."""
+
+    change: int
+    commit: str
+    waiver: Waiver
 
 
 class MainMoved(Fact, frozen=True):
@@ -295,11 +321,14 @@ class Extended(Fact, frozen=True):
     probe: Probe | None = None
 
 
-class Assembled(Fact, frozen=True):
+class Assembled(Fact, frozen=True, omit_defaults=True):
     """The candidate has merged, and has a tree."""
 
     candidate: int
     tree: str
+    # The digest of the jobs in that tree, if they are not its parent's, and whether it need not pass those.
+    jobs: str = ""
+    is_waived: bool = False
 
 
 # Two in three records are these, and few readers care. `isinstance` and `match` are slow for a Struct.
@@ -315,6 +344,8 @@ class Conflicted(Fact, frozen=True):
     rivals: tuple[int, ...] = ()
     # If git found no conflict: why the merge would not bring exactly what was approved.
     note: str = ""
+    # It did merge, and `note` says what is wrong with its jobs file.
+    breaks_jobs_file: bool = False
 
 
 class Refused(Fact, frozen=True):
@@ -355,6 +386,7 @@ class Planned(Fact, frozen=True):
     subject: int | None = None
     focus: Focus | UnsetType = UNSET
     is_uncached: bool = False
+    beside: int | UnsetType = UNSET
     quarantine: str | UnsetType = UNSET
     withheld: tuple[Withheld, ...] | UnsetType = UNSET
 
@@ -673,6 +705,9 @@ OF_SIDES = frozenset(get_args(SideRecord))
 Record = (
     Elected
     | Configured
+    | JobsDefined
+    | JobsForgotten
+    | Waived
     | MainMoved
     | Reached
     | Restored

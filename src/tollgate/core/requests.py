@@ -13,7 +13,7 @@ from tollgate.core.appeals.returns import without_return
 from tollgate.core.id_lists import listed, not_named
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.limits import MOST_PAUSES
-from tollgate.core.model import Approval, Change, Pause
+from tollgate.core.model import Approval, Change, Pause, Waiver
 from tollgate.core.pause_wording import pauses_by_id
 from tollgate.core.quarantine.model import QuarantinedTest
 from tollgate.core.quarantine.orders import addition
@@ -99,6 +99,23 @@ class Requests:
         parents = (id for id in changes if urgent and id != change.id)
         taken_along = tuple(id for id in parents if not urgency.was_named(state.changes[id]))
         self._write(r.Promoted(now, changes, urgent, by, taken_along))
+        self._ledger.cancel_void()
+
+    @fatal_errors
+    def waive(self, now: float, change: Change, reason: str, by: str = "") -> None:
+        """For one that has failed, it holds once the commit is approved again."""
+        state = self._state
+        if not state.job_rules:
+            raise Conflict("this gate has no repo.jobs_file, so no change can edit its jobs")
+        if change.state != "failed":
+            _require_queued(change)
+        queued = (state.changes[id] for id in state.holders.get(change.commit, ()))
+        change = next((each for each in queued if each.commit == change.commit), change)
+        if state.waivers.get(change.commit) == (waiver := Waiver(by, reason, state.job)):
+            return
+        if state.landing:
+            raise LandingUnderWay("a push to main is under way: try again when its outcome is known")
+        self._write(r.Waived(now, change.id, change.commit, waiver))
         self._ledger.cancel_void()
 
     @fatal_errors

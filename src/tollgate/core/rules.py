@@ -152,6 +152,7 @@ def _step(
     changes = state.queue[ended : ended + len(path)]
     require([each.change for each in path] == changes, "a landing may not pass a queued change")
     require(len(changes) <= max_carry or mends_as_a_stack(state, changes), "too many changes for one commit")
+    require(all(state.ran_jobs_of(build, each) for each in path), "the build has not run every job")
     require(
         all(state.selects_what_failed(build, each) for each in path), "a build that ran more tests has failed"
     )
@@ -253,7 +254,8 @@ class Verdict(NamedTuple):
                 whole_results=True,
                 is_pending=self.is_pending,
             )
-        return Rejection(change, build.id, note=build.note if build.reason in ("conflict", "refused") else "")
+        has_note = build.reason in ("conflict", "refused", "jobs_file")
+        return Rejection(change, build.id, note=build.note if has_note else "")
 
 
 def verdict_by(state: State, failed: Build, bar: Bar) -> Verdict | None:

@@ -43,7 +43,7 @@ def is_unscoped(config: Config, build: Build) -> bool:
 def settle(state: State, config: Config, build: Build) -> Scope | tuple[int, ...]:
     """The shards that it leaves out, or else what to ask."""
     tested = state.candidates[build.candidate]
-    if build.job != state.job:
+    if build.job != state.job or (tested.replaces and build.kind != "main"):
         # It holds an edit of the definitions.
         return ()
     if build.is_of_appeal:

@@ -9,6 +9,7 @@ from typing import Any
 
 from msgspec import Struct, field
 
+from tollgate.base.jobs_file import JobSet
 from tollgate.core.appeals.model import Appeal, is_returnable
 from tollgate.core.indexes import Indexes
 from tollgate.core.model import (
@@ -20,6 +21,7 @@ from tollgate.core.model import (
     Landing,
     Pause,
     PauseKind,
+    Waiver,
 )
 from tollgate.core.quarantine.model import Quarantine
 from tollgate.core.records import FORMAT
@@ -77,9 +79,14 @@ class State(Struct, kw_only=True, dict=True):
     root_id: int = 0
     job: str = ""
     merge_method: str = ""
-    # Of the last `Configured`.
+    # Of the last `Configured`, or of any of `job_sets`.
     selects_tests: bool = False
     shows_every_file: bool = False
+    # Under `repo.jobs_file`: as in `Configured`, and by digest the jobs that any build may still run.
+    job_rules: str = ""
+    job_sets: dict[str, JobSet] = field(default_factory=dict)
+    # By commit, of the jobs that main has now.
+    waivers: dict[str, Waiver] = field(default_factory=dict)
     landing: Landing | None = None
     # Of the last `Awaited`.
     awaited_instead: int | None = None
@@ -312,6 +319,25 @@ class State(Struct, kw_only=True, dict=True):
     def builds_of(self, owner: Candidate | Change) -> list[Build]:
         return [*filter(None, map(self.builds.get, owner.builds))] if owner.builds else []
 
+    def jobs_of(self, candidate: Candidate) -> str:
+        """The digest of the jobs in its tree."""
+        return candidate.jobs or self.job
+
+    def sets_of(self, candidate: Candidate) -> tuple[str, ...]:
+        """The digests of all the jobs that it must pass."""
+        if candidate.replaces and not (candidate.is_waived or candidate.landed):
+            return candidate.jobs, candidate.replaces
+        return (self.jobs_of(candidate),)
+
+    def ran_jobs_of(self, build: Build, candidate: Candidate) -> bool:
+        """For a chain build of the candidate, or on top of it."""
+        if build.candidate == candidate.id or not candidate.jobs:
+            return True
+        return not candidate.replaces and candidate.jobs in self.sets_of(self.candidates[build.candidate])
+
+    def can_run(self, digest: str) -> bool:
+        return digest == self.job or digest in self.job_sets
+
     def chain_builds(self, candidate: Candidate) -> Sequence[Build]:
         return self.indexes.chain_builds.get(candidate.id, ())
 
@@ -381,8 +407,9 @@ class State(Struct, kw_only=True, dict=True):
 
     def _failures_of_twins(self, candidate: Candidate) -> Iterator[Build]:
         for build in self.builds_of(self.changes.get(candidate.change or 0, candidate)):
-            is_another = build.state == "failed" and build.candidate != candidate.id and build.job == self.job
-            if is_another and self.candidates[build.candidate].tree == candidate.tree:
+            is_another = build.state == "failed" and build.candidate != candidate.id
+            is_alike = is_another and build.job in self.sets_of(candidate)
+            if is_alike and self.candidates[build.candidate].tree == candidate.tree:
                 yield build
 
     def passes_on_top(self, candidate: Candidate, most: int) -> int:
@@ -414,6 +441,8 @@ class State(Struct, kw_only=True, dict=True):
         return self.selects_what_failed(build, candidate)
 
     def selects_what_failed(self, build: Build, candidate: Candidate) -> bool:
+        if self.job_rules and not self.ran_jobs_of(build, candidate):
+            return False
         if not self.selects_tests:
             return True
         failed = (each for each in self.chain_builds(candidate) if each.may_have_failed)

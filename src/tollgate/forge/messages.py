@@ -152,7 +152,7 @@ class Messages:
             return CommitStatus("pending", text, link, self.cleared(change))
         test = _in_brief(_failed_tests(story))
         cause = failure_cause(change.reason or "tests", change.because_of, change.passes_alone)
-        cause = change.note if change.note and change.reason == "conflict" else cause
+        cause = change.note if change.note and change.reason in ("conflict", "jobs_file") else cause
         failed = f"Failed, {NOT_CONFIRMED}" if change.awaits_proof else "Failed"
         why = _line(f"{failed}: {f'{test}, as {cause}' if test and change.because_of else test or cause}")
         return CommitStatus("failure", why, link, detail)
@@ -258,6 +258,9 @@ class Messages:
                 parts.append(RETURNS_WITH_ITS_BOTTOM)
         else:
             parts = [f"**Merged.** {subject} landed as {change.merged_as or change.commit}."]
+            if change.waived_by:
+                told = _block(f"{change.waived_by}: {change.waived_because}")
+                parts.append(f"It passed only its own jobs, since an admin waived the branch's:\n\n{told}")
         return list(filter(None, parts))
 
     def cause(self, story: Story) -> str:

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from pathlib import Path
 
-from tollgate.base.config import Config
+from tollgate.base.config import Config, Job
 from tollgate.base.errors import TollgateError
 from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.sandbox.sealing import why_unsealed
@@ -23,7 +23,9 @@ def isolation_of(config: Config) -> Isolation:
 
 def advice_on_jobs(gates: Sequence[Config]) -> dict[str, str]:
     """By topic, for workers on this host that run as this account."""
-    jobs = [job for gate in gates for job in gate.jobs if job.runner == "shell" or not job.asks_for_seal]
+    # A jobs file has not been read yet, so one usual job stands for it.
+    known = (job for gate in gates for job in ([Job(command="true")] if gate.repo.jobs_file else gate.jobs))
+    jobs = [job for job in known if job.runner == "shell" or not job.asks_for_seal]
     if not jobs:
         return {}
     try:

@@ -338,7 +338,7 @@ class LocalCluster:
     async def wait_ready(self, report: Report = lambda text: None) -> None:
         """Returns once every coordinator answers, one leads, and the workers have joined."""
 
-        with_jobs = [each.gate for each in self.config.every_gate if each.jobs and not each.repo.stopped]
+        with_jobs = [each.gate for each in self.config.every_gate if not (each.ci or each.repo.stopped)]
 
         async def missing() -> str | None:
             node = await self._missing_node() or await self._take_over_refused()

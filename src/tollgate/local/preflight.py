@@ -17,12 +17,14 @@ from msgspec import Struct
 from tollgate.base.config import Ci, Config
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE
+from tollgate.base.jobs_file import JobSet
 from tollgate.ci.cached_results import check_caches
 from tollgate.ci.trial import CiTrial
 from tollgate.ci.trial_reports import open_reports
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.assumptions import Trial
 from tollgate.forge.registry import git_credentials, open_forge, settings_of
+from tollgate.git.merge.jobs_files import JobsFiles
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin
 from tollgate.git.signing import Signer
@@ -50,9 +52,13 @@ class Finding(Struct):
 async def check_jobs(config: Config) -> str:
     if config.ci:
         return f"a build waits for {', '.join(config.ci.checks)} on your CI"
+    if path := config.repo.jobs_file:
+        for runner in config.job_limits.runners:
+            runner_named(runner)
+        return f"a build runs the jobs in {path}"
     for job in config.jobs:
         runner_named(job.runner)
-    return f"a build runs {', '.join(job.name for job in config.jobs)} on {config.shards} worker(s)"
+    return jobs_in_words(config)
 
 
 def check_isolation(config: Config) -> None:
@@ -177,6 +183,19 @@ async def check_origin(config: Config) -> str:
     return ". ".join([takes, *advice])
 
 
+async def check_jobs_file(config: Config) -> str:
+    """As the branch has it now."""
+    async with _scratch_mirror(config) as mirror:
+        found = JobsFiles(config, mirror.objects).in_tree((await mirror.refresh(pins=False)).tree)
+    if not isinstance(found, JobSet):
+        raise TollgateError(f"on {config.repo.branch}, {found}")
+    return f"on {config.repo.branch}, {jobs_in_words(config.with_jobs(found.jobs))}"
+
+
+def jobs_in_words(config: Config) -> str:
+    return f"a build runs {', '.join(job.name for job in config.jobs)} on {config.shards} worker(s)"
+
+
 async def check_forge(config: Config) -> str:
     async with client_session() as session:
         standing = await open_forge(config, Tokens(config.security.tokens_dir), session).check()
@@ -203,6 +222,8 @@ async def check_all(config: Config) -> list[Finding]:
         "tls": check_certificates,
         "origin": check_origin,
     }
+    if config.repo.jobs_file:
+        checks["jobs file"] = check_jobs_file
     if config.repo.signing_key:
         checks["signing"] = check_signing_key
     if config.forge:

@@ -34,11 +34,12 @@ def fair_part(supply: float, share: float, others: Iterable[tuple[float, float]]
 
 class Fairness:
     def __init__(self, config: Config, epoch: int, roster: Roster) -> None:
-        # A label that only some builds need must not shrink its part. The gates take turns at those workers.
-        self._jobs = [replace(job, labels=()) if job.paths else job for job in config.voting_jobs]
-        self._shards, self._roster, self._has_paths = config.shards, roster, config.has_paths
+        self._roster = roster
+        self.follow_jobs(config)
         self._patience = config.cluster.worker_lease_seconds
-        labels = frozenset(label for job in config.jobs for label in job.labels)
+        labels = frozenset(label for job in config.jobs for label in job.labels).union(
+            config.job_limits.labels
+        )
         self.claim = Claim(gate=config.gate, version=(epoch, 0), share=config.repo.share, labels=labels)
         # By gate: what the store says, and that together with what the cells say.
         self._stored_drains: Mapping[str, frozenset[str]] = {}
@@ -56,6 +57,11 @@ class Fairness:
         self._now = 0.0
         # How long each other gate has been owed the workers for one and the same build.
         self._owed_seconds: dict[tuple[str, float], float] = {}
+
+    def follow_jobs(self, of_main: Config) -> None:
+        # A label that only some builds need must not shrink its part. The gates take turns at those workers.
+        self._jobs = [replace(job, labels=()) if job.paths else job for job in of_main.voting_jobs]
+        self._shards, self._has_paths = of_main.shards, of_main.has_paths
 
     @property
     def drained(self) -> set[str]:

@@ -1,6 +1,6 @@
 """What the pool tells its owner. The core decides what each report is worth."""
 
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 from typing import Protocol
 
 from tollgate.core.model import LabelLimit, Seat, Symptom
@@ -11,6 +11,9 @@ from tollgate.core.verdicts.hangs import HangLimit
 class PoolListener(Protocol):
     def pool_changed(self, live_workers: int, machines: int, limit: LabelLimit | None = None) -> None:
         """The workers in service, busy or not, and the machines that they are on."""
+
+    def pool_lacks(self, shortages: Mapping[str, str]) -> None:
+        """By digest, why the jobs of a waiting build could not run even in an idle pool."""
 
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
         """May be repeated. False: this placement is not the build's, so stop it on those seats."""

@@ -36,7 +36,7 @@ def doubtful_machines(roster: Roster) -> list[str]:
 
 class MachineHealth:
     def __init__(self, roster: Roster, changes_in: ChangesIn, least_workers: int) -> None:
-        self._roster, self._changes_in, self._least_workers = roster, changes_in, least_workers
+        self._roster, self._changes_in, self.least_workers = roster, changes_in, least_workers
         self._now = 0.0
         # By build and machine, until the build ends or first goes wrong.
         self._running: dict[int, dict[str, MachineRun]] = {}
@@ -167,7 +167,7 @@ class MachineHealth:
             roster.set_sickness(machine, sickness)
             log.info("trying a machine again", machine=machine.name)
         elif (
-            sickness.proven and not sickness.out_of_service and roster.can_spare(machine, self._least_workers)
+            sickness.proven and not sickness.out_of_service and roster.can_spare(machine, self.least_workers)
         ):
             sickness.out_of_service = True
             roster.set_sickness(machine, sickness)

@@ -42,6 +42,7 @@ class WorkerReconciler:
         self.orders = Orders(config, epoch, listener.hang_limit)
         self._side_start = partial(side_start, config, epoch)
         self.roster = Roster(config.shards, config.voting_jobs)
+        self.roster.learn_labels({*config.job_limits.labels})
         self.placements = Placements()
         self.handover = Handover(epoch, self._lease)
         least_workers = max(config.queue.min_workers or 0, config.shards)
@@ -57,6 +58,11 @@ class WorkerReconciler:
         self._absent_until: dict[str, tuple[float, bool]] = {}
 
     # From the leader.
+
+    def follow_jobs(self, digest: str, of_main: Config) -> None:
+        self.orders.follow_jobs(digest, of_main)
+        self.roster.follow_jobs(of_main.shards, of_main.voting_jobs)
+        self._health.least_workers = max(of_main.queue.min_workers or 0, of_main.shards)
 
     def adopt(self, builds: Iterable[Build]) -> None:
         for build in builds:
@@ -252,7 +258,7 @@ class WorkerReconciler:
             self._note_loss(placement, held, outcome)
         self._listener.shard_reported(placement.build, shard, seat, outcome, held.greeted_by)
         if not placement.is_aside:
-            self._relearn_limits(shard)
+            self._relearn_limits(held)
 
     def _note_loss(self, placement: Placement, held: Held, lost: Lost) -> None:
         self._mark_lost(placement)
@@ -275,8 +281,8 @@ class WorkerReconciler:
                 build, machine, "test" if names_a_test else "machine", f"build {build} failed"
             )
 
-    def _relearn_limits(self, shard: int) -> None:
-        if changed := self.orders.relearn_limits(shard):
+    def _relearn_limits(self, ended: Held) -> None:
+        if changed := self.orders.relearn_limits(ended):
             self._to_compare += (
                 name for name, (_, held) in self.placements.by_worker.items() if held in changed
             )

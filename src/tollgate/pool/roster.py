@@ -178,6 +178,25 @@ class Roster:
                 self._move_to_its_bay(worker)
             self._recount(machine)
 
+    def follow_jobs(self, shards: int, jobs: Sequence[Job]) -> None:
+        """Main's jobs are others."""
+        self._shards, self._jobs, self._hosts = shards, jobs, Hosts(jobs)
+        for rack in self._racks.values():
+            rack.resize(shards)
+        for worker in self.workers.values():
+            self._hosts.add(worker)
+            self._hosts.note_report(worker)
+        self._seats_are_stale = True
+
+    def shortage(self, jobs: Sequence[Job]) -> str:
+        """What the whole pool lacks for one build of these, if anything."""
+        jobs, live = [job for job in jobs if job.voting], Counter(self.live_by_kind(frozenset()))
+        live.update(Labels(self._labels.intersection(each.report.labels)) for each in self._spare)
+        if limit := label_limit(jobs, live):
+            return limit.shortage
+        shards = sum(job.shards for job in jobs)
+        return f"{live.total()} live, {shards} needed" if live.total() < shards else ""
+
     def revise_seats(self) -> None:
         """Call it before placing builds. Many workers may come or go at once, so it is not done for each."""
         if not self._seats_are_stale:

@@ -3,6 +3,7 @@
 import heapq
 
 from tollgate.base.config import Config
+from tollgate.base.jobs_file import JobSet
 from tollgate.core.effects import Dispatch
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.choice import barred_machines, choose_workers, waits_for_another_machine
@@ -43,6 +44,11 @@ class Scheduler:
     @property
     def wanted(self) -> int:
         return self.held + sum(len(request.shards) for request in self._queued.values())
+
+    @property
+    def queued_jobs(self) -> dict[str, JobSet]:
+        """By digest, those from a jobs file that queued builds are to run."""
+        return {jobs.digest: jobs for each in self._queued.values() if (jobs := each.dispatch.jobs)}
 
     def dispatch(self, dispatch: Dispatch, ticket: Ticket) -> None:
         if dispatch.aside:

@@ -67,6 +67,12 @@ class Rack:
         # By their free workers, up to a build's worth. The longest unused come first.
         self.shelves: list[OrderedDict[Bay, None]] = [OrderedDict() for _ in range(shards + 1)]
 
+    def resize(self, shards: int) -> None:
+        bays, self._full = [bay for shelf in self.shelves for bay in shelf], shards
+        self.shelves = [OrderedDict() for _ in range(shards + 1)]
+        for bay in bays:
+            self.shelves[min(bay.counted_free, shards)][bay] = None
+
     def count(self, bay: Bay, *, in_service: bool) -> None:
         before, full = bay.counted_free, self._full
         live, free = (bay.workers, len(bay.free)) if in_service else (0, 0)

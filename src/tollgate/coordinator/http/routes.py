@@ -189,6 +189,12 @@ async def promote(service: GateService, path: Id, body: views.PromoteRequest, by
     return await service.commands.promote(path.id, urgent=body.urgent, by=by)
 
 
+@route("POST /v1/changes/{id}/waive", ADMIN, views.ChangeView)
+async def waive(service: GateService, path: Id, body: views.WaiveRequest, by: Caller) -> object:
+    """Let an edit of the jobs file land on its own jobs alone. If it has failed, retry it afterwards."""
+    return await service.commands.waive(path.id, body.reason, by)
+
+
 @route("GET /v1/builds/{id}", READ, views.BuildView)
 async def get_build(service: GateService, path: Id, _: None) -> object:
     """One build. Its shards are numbered across all jobs."""

@@ -185,7 +185,8 @@ class Api:
         by_class.views, by_class.refusals = (
             (leader.class_views(), leader.places.refusals) if leader else ((), {})
         )
-        body = self._context.metrics.render(readings, self._context.config.voting_jobs)
+        config = leader.engine.view.job_sets.main if leader else self._context.config
+        body = self._context.metrics.render(readings, config.voting_jobs)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def _openapi(self, _: web.Request) -> web.Response:

@@ -12,6 +12,9 @@ from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.failed_commits import FailedCommits, Keeping
 from tollgate.git.origin.pins import Pin
 
+# No rebuild can overturn a verdict for one of these reasons.
+_UNBUILT = ("conflict", "refused", "jobs_file")
+
 
 class FailedTrees:
     def __init__(self, state: State, mirror: Mirror, held: FailedCommits) -> None:
@@ -41,7 +44,7 @@ class FailedTrees:
         failing = {
             part.change
             for part in (landing.parts if landing else ())
-            if isinstance(part, Rejection) and state.builds[part.build].reason not in ("conflict", "refused")
+            if isinstance(part, Rejection) and state.builds[part.build].reason not in _UNBUILT
         }
         approvals = (pin.approval for pin in dropped)
         new = {each.commit for each in approvals if each.id in failing or self._is_wanted(each.commit)}

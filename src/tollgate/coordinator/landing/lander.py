@@ -262,7 +262,8 @@ class Lander:
                 began = time.monotonic()
 
     def _report(self, main: Main, arrived: list[int], reached: list[str], *, forced: bool = False) -> None:
-        self._engine.submit(Gate.main_read, main.commit, main.tree, arrived, reached, forced)
+        jobs = self._assembler.jobs_files.in_tree(main.tree)
+        self._engine.submit(Gate.main_read, main.commit, main.tree, arrived, reached, forced, jobs)
         self._heed(main)
         self._engine.step()
 

@@ -68,6 +68,7 @@ from tollgate.core.records import FORMAT, Drained, Paused, Record
 from tollgate.core.state import State
 from tollgate.forge.bridge import Bridge
 from tollgate.forge.registry import git_credentials
+from tollgate.git.merge.jobs_files import JobsFiles
 from tollgate.git.mirror.mirror import Main
 from tollgate.migrate.term import begin_format
 from tollgate.packs.publish.publisher import Publisher
@@ -119,7 +120,16 @@ class Leader:
         self.pool.adopt([*(state.builds[id] for id in state.live_builds), *state.sides.live_runs])
         self.pool.set_drained(set(state.drained))
         self._mirror = mirror
-        self._assembler = Assembler(engine, archive, mirror, context.merger, kept, config.queue.max_carry)
+        self._follow_jobs()
+        self._assembler = Assembler(
+            engine,
+            archive,
+            mirror,
+            context.merger,
+            kept,
+            config.queue.max_carry,
+            JobsFiles(config, mirror.objects),
+        )
         self.publisher.on_missing = self._assembler.asked_for
         self._outbox = mode.outbox(engine, archive, mirror, origin, lander_is_due)
         self._job_choice = JobChoice(engine, mirror, self._assembler)
@@ -221,6 +231,10 @@ class Leader:
             self.publisher,
             self._require_main,
         )
+
+    def _follow_jobs(self) -> None:
+        if self.engine.state.job_rules and isinstance(self.pool, WorkerExecutor):
+            self.pool.follow_jobs(self.engine.state.job, self.engine.view.job_sets.main)
 
     def _holds_branch(self) -> bool:
         return self._takeover.branch is BranchState.HOLDING
@@ -368,6 +382,7 @@ class Leader:
             self._restore_notes.last_seen.note(
                 self._identity.owner.gate, self.engine.state, self.engine.mark.index
             )
+        self._follow_jobs()
         self._outbox.observe(records)
         self.late_requests.observe(records, self.engine.mark.index)
         self._webhooks.observe(records)

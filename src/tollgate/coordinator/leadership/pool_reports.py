@@ -1,6 +1,6 @@
 """Passes an executor's news to the core, and answers its questions from the core's view."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
@@ -24,6 +24,9 @@ class PoolReports:
 
     def pool_changed(self, live_workers: int, machines: int, limit: LabelLimit | None = None) -> None:
         self._engine.submit(lambda gate, _: gate.pool_changed(live_workers, machines, limit))
+
+    def pool_lacks(self, shortages: Mapping[str, str]) -> None:
+        self._engine.submit(lambda gate, _: gate.pool_lacks(shortages))
 
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
         return self._engine.submit(Gate.build_started, build, seats)

@@ -23,6 +23,7 @@ from tollgate.core.model import FIRST, Build, Candidate, Change
 from tollgate.git.command import GitFailed
 from tollgate.git.merge.conflicts import ConflictFinder
 from tollgate.git.merge.in_memory import FileMerge
+from tollgate.git.merge.jobs_files import JobsFiles
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import REMEMBERED_CONFLICTS, Merged, Merger, OnlyPlanned, Planned
 from tollgate.git.mirror.mirror import Main, Mirror
@@ -51,8 +52,9 @@ class Assembler:
         merger: Merger,
         kept: KeptCommits,
         max_carry: int,
+        jobs_files: JobsFiles,
     ) -> None:
-        self._kept = kept
+        self._kept, self.jobs_files = kept, jobs_files
         self._engine, self._state = engine, engine.state
         self._mirror, self._merger = mirror, merger
         # Why merging or packing fails, while it does.
@@ -173,7 +175,8 @@ class Assembler:
                     if not await self._merge(self._merged[start], steps[0]):
                         return None
         if merged.tree != candidate.tree:
-            self._engine.submit(Gate.assembled, candidate.id, merged.tree)
+            jobs = self.jobs_files.in_tree(merged.tree)
+            self._engine.submit(Gate.assembled, candidate.id, merged.tree, jobs)
         return merged.tree
 
     def require_main(self) -> Main:
@@ -239,6 +242,8 @@ class Assembler:
             ends = {each.id for each in wanted} | (plans.keys() - {step.parent for step, _ in plans.values()})
             for step, plan in plans.values():
                 if step.id in ends or _is_landmark(step) or self._is_awaited(step) or self._lands_soon(step):
+                    to_save.add(plan)
+                if self.jobs_files.may_be_edited_by(plan):
                     to_save.add(plan)
             await self._merger.make([plan for _, plan in plans.values()], to_save)
             made = {id for id, (_, plan) in plans.items() if plan.future.tree}
@@ -323,9 +328,10 @@ class Assembler:
 
     def _note(self, candidate: Candidate, merged: Merged, *, is_saved: bool) -> None:
         self.merges += 1
+        jobs = self.jobs_files.in_tree(merged.tree) if is_saved else None
         if is_saved:
             self._merged.setdefault(candidate.id, merged)
-        self._engine.submit(Gate.assembled, candidate.id, merged.tree)
+        self._engine.submit(Gate.assembled, candidate.id, merged.tree, jobs)
 
     def _known_rivals(self, candidate: Candidate, conflict: Conflicted) -> tuple[int, ...] | None:
         """The search may take seconds, and each rebuild of the chain meets the same conflicts again."""

@@ -53,10 +53,21 @@ class Commands:
             if by.right == "viewer" or await self._owners.objection(by, change):
                 return Actions([])
             if (state := self._views.change(change).state) == "queued":
-                return Actions(["withdraw", "promote"] if by.right == "admin" else ["withdraw"])
-            if state == "failed" and self._engine.state.may_return(change):
-                return Actions(["retry", "withdraw"])
-            return Actions([] if state == "merged" else ["retry"])
+                offered = Actions(["withdraw", "promote"] if by.right == "admin" else ["withdraw"])
+            elif state == "failed" and self._engine.state.may_return(change):
+                offered = Actions(["retry", "withdraw"])
+            else:
+                offered = Actions([] if state == "merged" else ["retry"])
+            if by.right == "admin" and state in ("queued", "failed") and self._may_need_waiver(change):
+                offered.actions.append("waive")
+            return offered
+
+    def _may_need_waiver(self, change: Change) -> bool:
+        state, path = self._engine.state, self._engine.view.job_sets.main.repo.jobs_file
+        if not path or change.commit in state.waivers:
+            return False
+        candidates = filter(None, map(state.candidates.get, change.candidates))
+        return path in change.paths or any(each.replaces for each in candidates)
 
     async def withdraw(
         self, id: int, note: str = "withdrawn on request", by: Caller = THE_GATE
@@ -123,6 +134,14 @@ class Commands:
             change = await self._guard.settled_change(id)
             await self._between_landings(lambda: self._promote(change, urgent, by))
             await self.require_orders()
+            return self._views.change(change)
+
+    async def waive(self, id: int, reason: str, by: Caller = THE_GATE) -> ChangeView:
+        async with self._guard.changing():
+            change = await self._guard.settled_change(id)
+            await self._between_landings(
+                lambda: self._engine.request(Requests.waive, change, reason, by.name)
+            )
             return self._views.change(change)
 
     def _promote(self, change: Change, urgent: bool, by: Caller) -> None:

@@ -29,6 +29,7 @@ from tollgate.coordinator.status.describe import (
     describe_build,
     describe_change,
     describe_hold_up,
+    describe_jobs_file,
     main_failure,
     pause_reason,
 )
@@ -84,7 +85,7 @@ class Views:
         return view
 
     def build(self, row: BuildRow) -> BuildView:
-        view = describe_build(self._config, row)
+        view = describe_build(self._engine.view.job_sets.of(row.build.job), row)
         # Why it was cancelled may be an ending that can't be shown yet.
         if (cause := re.match(r"change (\d+) ", view.note)) and int(cause[1]) in self._engine.state.unsaved:
             view.note = ""
@@ -144,7 +145,7 @@ class Views:
             branch=self._config.repo.branch,
             main=state.main or None,
             main_health=state.health,
-            main_failure=main_failure(self._config, state),
+            main_failure=main_failure(self._engine.view.job_sets.main, state),
             likely_fix=fix.id if fix else None,
             builds_running=running,
             builds_waiting=len(state.live_builds) - running,
@@ -154,8 +155,9 @@ class Views:
             classes=self._classes(),
             is_backup=self._takeover.branch is BranchState.LOOKING,
             dry_run=self._config.repo.dry_run,
-            runs_all_tests=self._config.runs_all_tests,
-            selects_tests=self._config.selects_tests,
+            runs_all_tests=(of_main := self._engine.view.job_sets.main).runs_all_tests,
+            selects_tests=of_main.selects_tests,
+            jobs_file=describe_jobs_file(of_main),
             gate=self._config.name_among_several,
             api=self._config.cluster.coordinators,
         )

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from tollgate.api.schemas import BuildView, ChangeView, HoldUpView, MainFailure, ShardView
+from tollgate.api.schemas import BuildView, ChangeView, HoldUpView, JobsFileView, MainFailure, ShardView
 from tollgate.base.config import Config
 from tollgate.base.wording import NOT_CONFIRMED, NOT_REBUILT, failure_cause, naming, why_overturned
 from tollgate.ci import wording
@@ -49,6 +49,8 @@ def describe_approval(change: Change) -> ChangeView:
         approved_by=change.by,
         class_name=change.member.name if change.member else None,
         promoted_by=change.promoted_by,
+        waived_by=change.waiver.by or "an admin" if change.waiver else "",
+        waived_because=change.waiver.reason if change.waiver else "",
     )
 
 
@@ -159,7 +161,7 @@ def _since_its_failure(change: Change) -> str:
 
 
 def pause_reason(config: Config, gate: GateView) -> str | None:
-    reason, failure = gate.pauses.reason, main_failure(config, gate.state)
+    reason, failure = gate.pauses.reason, main_failure(gate.job_sets.main, gate.state)
     awaits_admin = bool(gate.state.pauses)
     return f"{reason}. {failure.summary}" if reason and failure and not awaits_admin else reason
 
@@ -197,9 +199,14 @@ def _last_words(excerpt: str) -> str:
     return f', and last printed "{lines[-1].strip()[:MOST_LAST_WORDS]}"' if lines else ""
 
 
+def describe_jobs_file(of_main: Config) -> JobsFileView | None:
+    path = of_main.repo.jobs_file
+    return JobsFileView(path, [job.name for job in of_main.jobs], of_main.job_limits) if path else None
+
+
 def _job_names(config: Config, build: Build) -> list[str]:
     """By shard. They are not known for a build that ran under other job definitions."""
-    if build.job != config.job_digest:
+    if build.job != config.job_digest and not (config.repo.jobs_file and config.jobs):
         return [""] * build.shards
     return ["ci"] if config.ci else [job.name for job in config.voting_jobs for _ in range(job.shards)]
 

@@ -62,7 +62,7 @@ def standing(gate: GateView, view: ChangeView, change: Change, build: Build | No
         return "passed", turn or f"the push to {branch}"
     if build and build.reason == "refused":
         return "failing", turn
-    if build and build.reason in ("conflict", "parent"):
+    if build and build.reason in ("conflict", "parent", "jobs_file"):
         return "failing", turn or f"a last look at {branch}"
     if build and view.suspect:
         return "failing", turn or f"a passing build to show that {branch} is not why build {build.id} failed"

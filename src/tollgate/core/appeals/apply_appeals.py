@@ -33,6 +33,7 @@ def open_for(state: State, change: Change, verdict: Build | None, tree: str | No
             appeal.quarantine, appeal.withheld = verdict.quarantine, verdict.withheld
             if verdict.id in state.builds:
                 appeal.patience = state.candidates[verdict.candidate].patience
+                appeal.control_job = state.candidates[verdict.candidate].replaces
                 if change.confirmation == "pending":
                     _keep_builds(state, state.candidates[verdict.candidate], appeal)
             _open(state, change, appeal)

@@ -36,6 +36,8 @@ class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
     patience: int = 1
     quarantine: str = ""
     withheld: tuple[Withheld, ...] = ()
+    # If the change edits the jobs: those that its controls run.
+    control_job: str = ""
     # While the verdict is pending: the candidate with the proof's first builds, unless a restore lost it.
     suspect: int | None = None
     # When each round that is left may begin. The first may be under way.

@@ -86,7 +86,7 @@ class PendingProof:
 
     def _obstacle(self) -> str:
         state = self._state
-        if self._appeal.job != state.job:
+        if not state.can_run(self._appeal.job):
             return JOBS_EDITED
         # An edit of the merge method, or of git, may give another tree.
         of_tree = (

@@ -35,7 +35,7 @@ CI_RESERVE = 0.5
 REST_SHARE = 0.25
 # Of rebuilds, in one step.
 MOST_STARTS = 50
-# An edit of the jobs ends every appeal, so many a second.
+# An edit of the server's jobs ends every appeal, so many a second.
 MOST_DROPS = 50
 # The proofs of overdue verdicts get one build each even in a full pool, up to one in so many of its builds.
 OVERDUE_ONE_IN = 10
@@ -48,7 +48,7 @@ WHY: dict[Purpose, str] = {
 
 class Rebuilds:
     def __init__(self, config: Config, ledger: Ledger) -> None:
-        self._ledger, self._state, self._shards = ledger, ledger.state, config.shards
+        self._ledger, self._state = ledger, ledger.state
         self._reserve = CI_RESERVE if config.ci else RESERVE
         self._rest_until = 0.0
         # By change, oldest first. Those that were kept from before a pending verdict are among them.
@@ -111,6 +111,10 @@ class Rebuilds:
                 r.Lapsed(now, id, why or OUT_OF_TIME) if is_pending else r.AppealDropped(now, id, why)
             )
             self._follow_news()
+
+    @property
+    def _shards(self) -> int:
+        return self._ledger.job_sets.shards(self._state.job)
 
     @property
     def _lapses_at(self) -> float:
@@ -190,7 +194,7 @@ class Rebuilds:
         state = self._state
         self._scheduled[id] = 0
         heapq.heappush(self._deadlines, (appeal.rounds[-1] + state.thresholds.appeal_grace_seconds, id))
-        if appeal.job != state.job:
+        if not state.can_run(appeal.job):
             self._outdated.append(id)
         if id not in self._live and (suspect := state.candidates.get(appeal.suspect or 0)):
             ahead = state.builds_of(state.candidates[suspect.parent or 0])
@@ -248,7 +252,7 @@ class Rebuilds:
 
     def _lacks_a_build(self, id: int) -> bool:
         appeal = self._state.appeals.get(id)
-        if not appeal or appeal.is_won or appeal.job != self._state.job:
+        if not appeal or appeal.is_won or not self._state.can_run(appeal.job):
             return False
         if not appeal.opening:
             return id not in self._live and appeal.rounds[0] <= self._ledger.now
@@ -272,6 +276,7 @@ class Rebuilds:
         probe = Probe(
             0, change.failed_on, also_selects=change.commit if is_control else None, is_bare=is_control
         )
+        job = appeal.control_job if is_control and appeal.control_job else appeal.job
         ledger.write(r.Extended(ledger.now, candidate, state.root_id, id, probe=probe))
         planned = r.Planned(
             at=ledger.now,
@@ -279,8 +284,8 @@ class Rebuilds:
             kind="scout",
             candidate=candidate,
             base=appeal.base,
-            job=appeal.job,
-            shards=appeal.shards,
+            job=job,
+            shards=appeal.shards if job == appeal.job else ledger.job_sets.shards(job),
             fail_fast=True,
             priority=0 if id in self._overdue else LAST + 1,
             why=WHY[purpose],
@@ -290,7 +295,7 @@ class Rebuilds:
         ledger.write(with_list_of(appeal, planned, without=id if is_control else None))
         ledger.effects.append(Assemble(candidate))
         self._live.setdefault(id, []).append(state.builds[build])
-        self._held += appeal.shards
+        self._held += state.builds[build].shards
 
 
 def _is_wanted(build: Build, appeal: Appeal, *, is_pending: bool) -> bool:

@@ -116,6 +116,8 @@ def tree_passed(state: State, candidate: Candidate, passed: Build, *, shows_flak
     """`passed` is a build of the candidate, or one that has landed it."""
     for build in state.builds_of(candidate):
         same_tests = build.subject == passed.subject and state.selects_all_of(passed, build)
+        # Only a chain build of an edit has passed both its sets of jobs.
+        same_tests &= build.job == passed.job or passed.kind == "chain"
         is_counted = not build.excused and not build.is_of_ladder
         if same_tests and is_counted and build.failure and build.kind == passed.kind:
             for struck in outages.struck_with(state, build):

@@ -27,9 +27,13 @@ RETRY_SECONDS = 5.0
 
 
 class ControlPlanner:
-    def __init__(self, ledger: Ledger, pauses: Pauses, shards: int) -> None:
-        self._ledger, self._state, self._pauses, self._shards = ledger, ledger.state, pauses, shards
+    def __init__(self, ledger: Ledger, pauses: Pauses) -> None:
+        self._ledger, self._state, self._pauses = ledger, ledger.state, pauses
         self.fixes_checked_at = -math.inf
+
+    @property
+    def _shards(self) -> int:
+        return self._pauses.shards
 
     def next_round_at(self, suspect: Candidate) -> float | None:
         """When more controls may start for it. None: not before some build has ended."""
@@ -111,5 +115,5 @@ class ControlPlanner:
         base: Base,
         purpose: Purpose = "control",
     ) -> None:
-        planned = self._ledger.planned(tested, "main", self._shards, priority, why, base)
+        planned = self._ledger.planned(tested, "main", priority, why, base)
         self._ledger.begin(replace(planned, subject=change.id if change else None, purpose=purpose))

@@ -24,6 +24,9 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
         if change.reason == "parent":
             because_of, said = _failed_parents(state, change), ()
             facts = [_fate(state, id) for id in because_of]
+        elif change.reason == "jobs_file":
+            because_of, said = (), ()
+            facts = [f"Build {build.id} could not start. `tollgate check FILE` tries a local copy."]
         elif change.reason == "conflict" and change.note:
             because_of, said = (), ()
             facts = [

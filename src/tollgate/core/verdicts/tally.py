@@ -132,7 +132,7 @@ def _failed_scouts(own: Sequence[Build], limits: Thresholds) -> list[Build]:
     if limits.passes_per_failure == 1:
         return []
     scouts = [each for each in own if each.kind == "scout" and each.purpose != "ladder"]
-    passes = sum(each.state == "passed" and not (each.only or each.focus) for each in scouts)
+    passes = sum(each.state == "passed" and not (each.only or each.focus or each.beside) for each in scouts)
     return [each for each in scouts if _counts_against(each)][passes // limits.passes_per_failure :]
 
 

@@ -24,6 +24,12 @@ const ACTIONS = {
     fields: h("label", {}, h("input", { type: "checkbox", name: "urgent" }), "Urgent: let it land during an admin's pause"),
     run: ({ urgent }) => send("POST", `changes/${id}/promote`, { urgent: Boolean(urgent) }).then(() => []),
   }),
+  waive: (id) => ({
+    question: `Waive main's jobs for change ${id}?`,
+    about: "It may then land once the jobs in its own file pass. Your name and reason are kept on record. If it has failed, retry it afterwards.",
+    fields: field("Reason", { name: "reason", required: "", pattern: ".*\\S.*", title: "Say why, in more than spaces", maxlength: 1000 }),
+    run: ({ reason }) => send("POST", `changes/${id}/waive`, { reason }).then(() => []),
+  }),
   retry: (id, _, key = newKey()) => ({
     question: `Retry change ${id}?`,
     about: "Its commit goes to the back of the queue, with its failed parents and the changes that failed because of it. Any that are still queued, and bound to fail, are withdrawn and approved again.",

@@ -69,6 +69,7 @@ function nextStep({ id, state, confirmation, reason, note, because_of: others, p
   }
   if (confirmation === "overturned") return ["If it is still to land, run ", retry, "."];
   if (reason === "parent") return ["Once the cause is dealt with, ", retry, " queues the whole stack again."];
+  if (reason === "jobs_file") return ["Approve a commit that mends the file. ", h("code", {}, "tollgate check FILE"), " tries a local copy."];
   if (reason === "refused") return ["Approve a commit that the git host accepts. If its rule has changed since, run ", retry, "."];
   if (reason === "conflict" || others.length) return `Merge ${branch} into it or rebase it, mend what clashes, and approve the new commit.`;
   if (passesAlone) return [`Merge ${branch} into it or rebase it, and run the tests. If they fail, mend what clashes and approve the new commit. If they pass, run `, retry, "."];
@@ -98,6 +99,7 @@ function summary(change, causes, holdUp, status, actions, later) {
       "Approved by": change.approved_by,
       Class: change.class,
       "Promoted by": change.promoted_by,
+      "Jobs waived by": change.waived_by && h("bdi", {}, `${change.waived_by}: ${change.waived_because}`),
       "Withdrawn by": change.withdrawn_by,
       Ended: when(change.ended_at),
       Waited: change.ended_at && duration(change.ended_at - change.approved_at),

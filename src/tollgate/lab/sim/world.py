@@ -1,6 +1,6 @@
 """The production gate and scheduler between a model store, origin and workers, with the referee watching."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from itertools import count, pairwise
 from typing import Any
 
@@ -115,6 +115,9 @@ class Leader:
 
     def pool_changed(self, live_workers: int, machines: int, limit: LabelLimit | None = None) -> None:
         self.gate.pool_changed(live_workers, machines, limit)
+
+    def pool_lacks(self, shortages: Mapping[str, str]) -> None:
+        self.gate.pool_lacks(shortages)
 
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
         return self.gate.build_started(self._clock(), build, seats)

@@ -169,7 +169,8 @@ class Chain:
         # A pause may begin at any time, and an ordinary change's pass then lands nothing.
         is_last_urgent = entry.change.urgent and not (behind and behind.change.urgent)
         is_barred = behind and behind.out
-        if planner.max_carry == 1 or is_last_urgent or is_barred:
+        # An edit of the jobs lands only on a pass of its own, which has run both sets of them.
+        if planner.max_carry == 1 or is_last_urgent or is_barred or candidate.replaces:
             return self._copies(entry), "Nothing can carry it"
         if self._is_first(entry):
             # After several failures, one try at a time may hold everyone up for several runs.

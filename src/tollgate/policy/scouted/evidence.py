@@ -234,6 +234,8 @@ class Evidence:
         if build.focus:
             return self._read_short(build, row, build.focus.tests)
         reach, failures = _shown(build, row, job.run)
+        if len(reach) != job.shards:
+            reach = _in_shards_of_main(reach, failures, job.shards)
         for failure in () if job.names_all else failures:
             reach[failure.shard] = min(SURELY_REACHED * failure.seconds, reach[failure.shard])
         if job.is_joint:
@@ -261,7 +263,7 @@ class Evidence:
             self._confirmed.setdefault(test, set()).add(row)
         failed = (each for each in tests if each in build.named_at)
         return self._replace_failures(
-            row, [Failure(build, row, each, build.only[0], INSTANT) for each in failed]
+            row, [Failure(build, row, each, build.only[0] % self.reach.shape[1], INSTANT) for each in failed]
         )
 
     def fails_alone(self, test: str) -> bool:
@@ -406,6 +408,13 @@ def _signs(build: Build) -> Iterator[tuple[float, int, str]]:
         is_news = result.outcome == "failed" and all(each.shard != result.shard for each in build.symptoms)
         if is_news or result.outcome == "timeout":
             yield result.seconds, result.shard, result.cause
+
+
+def _in_shards_of_main(reach: list[float], failures: list[Failure], shards: int) -> list[float]:
+    """Around an edit of the jobs, builds have other shards. Those are folded onto main's, as a guess."""
+    for failure in failures:
+        failure.shard %= shards
+    return [min(reach[shard % len(reach) :: shards]) for shard in range(shards)]
 
 
 def _shown(build: Build, row: int, run: float) -> tuple[list[float], list[Failure]]:

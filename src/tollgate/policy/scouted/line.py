@@ -16,6 +16,8 @@ from tollgate.core.state_view import StateView
 # A conflict voids all that is behind it, so the line takes only so many changes that have never been merged.
 MOST_UNMERGED = 128
 MOST_ENDED = 3000
+# What a merge may find wrong with a candidate.
+UNMERGED = ("conflict", "jobs_file")
 RECENT_MERGES, LAID_PER_STEP = 8, 1000
 
 
@@ -116,7 +118,7 @@ class Line:
                 self._lay_again(entry)
 
     def _merged(self, entry: Entry, candidate: Candidate) -> None:
-        conflicts = candidate.broken == "conflict"
+        conflicts = candidate.broken in UNMERGED
         if candidate is entry.candidate or (conflicts and entry.conflicts is None):
             if bool(entry.conflicts) != conflicts:
                 entry.unmergeable = conflicts
@@ -183,7 +185,7 @@ class Line:
             if not entry.candidate and self._has_conflicted(entry.change):
                 entry.conflicts = True
             candidate = entry.candidate = planner.extend(tip, entry.change)
-            if candidate.tree or candidate.broken == "conflict":
+            if candidate.tree or candidate.broken in UNMERGED:
                 entry.conflicts = not candidate.tree
             entry.unmergeable = bool(candidate.broken or entry.conflicts)
             if entry.out:
@@ -201,7 +203,7 @@ class Line:
 
     def _has_conflicted(self, change: Change) -> bool:
         latest = filter(None, map(self._state.candidates.get, change.candidates[-RECENT_MERGES:]))
-        return any(each.broken == "conflict" for each in latest)
+        return any(each.broken in UNMERGED for each in latest)
 
     def _tip(self) -> Candidate:
         for column in range(self.cursor - 1, self.head - 1, -1):

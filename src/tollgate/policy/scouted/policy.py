@@ -228,7 +228,7 @@ class Scouted:
             unread |= dict.fromkeys(failures[0].build.id for failures in evidence.failures.values())
         yield from evidence.make_room(len(unread))
         for build in filter(None, map(evidence.build, unread)):
-            if build.job != state.job or not _is_read(build):
+            if not (state.can_run(build.job) and _is_read(build)):
                 continue
             if build.id in self._inherited:
                 self._inherit(build)

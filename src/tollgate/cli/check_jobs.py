@@ -1,0 +1,54 @@
+"""`tollgate check FILE`: tries a local copy of the jobs file, as the gate will read it."""
+
+import os
+from pathlib import Path
+
+import msgspec
+
+from tollgate.api.schemas import JobsFileView
+from tollgate.base.config import Config, JobLimits, Repo, load_config
+from tollgate.base.errors import TollgateError
+from tollgate.base.gates import DEFAULT_GATE
+from tollgate.base.jobs_file import BadJobsFile, parse_jobs_file, require_small
+from tollgate.cli.connection import Gate, find_gate
+from tollgate.local.preflight import Finding, jobs_in_words
+
+NO_LIMITS = "not checked: give --dir or --config, or set TOLLGATE_URL"
+
+
+def check_local_copy(
+    file: Path, config_file: Path | None, folder: Path | None, gate_name: str | None
+) -> list[Finding]:
+    """The limits come from the server's file, or else from the running gate."""
+    limits, whose = None, NO_LIMITS
+    if config_file:
+        config = load_config(config_file).for_gate(gate_name or DEFAULT_GATE)
+        if not config.repo.jobs_file:
+            raise TollgateError(f"{config_file} does not set repo.jobs_file, so that gate reads no such file")
+        limits, whose = config.job_limits, f"those of {config_file}"
+    elif folder or os.environ.get("TOLLGATE_URL"):
+        gate = find_gate(folder).named(gate_name)
+        limits, whose = gate.run(_limits_of(gate)), "those of the running gate"
+    config = Config(repo=Repo(url=".", jobs_file=file.name), job_limits=limits or JobLimits())
+    try:
+        jobs = parse_jobs_file(_content(file), config, file, is_limited=limits is not None).jobs
+    except BadJobsFile as refusal:
+        return [Finding("jobs", False, str(refusal))]
+    return [Finding("jobs", True, jobs_in_words(config.with_jobs(jobs))), Finding("limits", True, whose)]
+
+
+async def _limits_of(gate: Gate) -> JobLimits:
+    async with gate.client() as client:
+        if not (told := (await client.get("/v1/status")).get("jobs_file")):
+            raise TollgateError("that gate has no repo.jobs_file, so it reads no such file")
+    return msgspec.convert(told, JobsFileView).limits
+
+
+def _content(file: Path) -> bytes:
+    if file.is_symlink():
+        raise BadJobsFile(file, "it is a symbolic link, and must be an ordinary file")
+    try:
+        require_small(file.stat().st_size, file)
+        return file.read_bytes()
+    except OSError as error:
+        raise BadJobsFile(file, error.strerror or "it can't be read") from None
