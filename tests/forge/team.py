@@ -204,7 +204,7 @@ class Team(ABC):
             f"[{self.forge}]\nsync_seconds = {sync_seconds}\n{forge}\n{settings}\n"
             + (f"[ci]\n{ci}\n" if ci else f"[[jobs]]\n{job}\n")
         )
-        self.gate.cli("up", *(() if ci else ("--job", self.gate.job)), *options)
+        self.gate.cli("up", *(() if ci or "[[jobs]]" in job else ("--job", self.gate.job)), *options)
         if connected:
             self.connect()
             # Unless it is started again, a gate that seldom syncs would not notice.

@@ -11,6 +11,7 @@ from tollgate.base.validation import form
 from tollgate.core import id_lists
 from tollgate.core.ci_runs import CiRun
 from tollgate.core.model import (
+    Advice,
     BuildKind,
     BuildState,
     ChangeState,
@@ -247,6 +248,8 @@ class ChangeView(Struct, kw_only=True):
     # The admin who lets it edit the jobs without passing main's, and why.
     waived_by: str = ""
     waived_because: str = ""
+    # Its jobs with `voting = false`. Their results may come after the verdict.
+    advice: tuple[Advice, ...] = ()
     # The rest is for a queued change. The front of the queue is position 1.
     position: int | None = None
     waiting_for: str | None = None

@@ -15,6 +15,7 @@ from tollgate.cli.connection import Gate, change_argument, gate_command
 from tollgate.cli.output import duration, harmless, print_json, print_table, say
 from tollgate.cli.wording import (
     OF_AN_APPEAL,
+    advice_row,
     expected,
     failed_tests,
     few,
@@ -111,6 +112,9 @@ async def show(gate: Gate, change: int) -> None:
             "If its failure turns out not to be its own, the gate queues it again by itself."
             f" To prevent that, run {gate.command(f'withdraw {change}')}."
         )
+    if advice := view.get("advice"):
+        click.echo("\nJobs that do not vote:")
+        print_table([], [advice_row(each, gate.command) for each in advice])
     if builds:
         click.echo()
         heads = ["build", "kind", "state", "took", "built on", "started because", "outcome"]

@@ -1,7 +1,7 @@
 """The API's replies, in words."""
 
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from tollgate.base.wording import FAILURES
@@ -19,6 +19,13 @@ def standing(change: Mapping[str, Any]) -> str:
     pause = f". Merging is paused: {paused}" if paused and paused not in waiting else ""
     stall = f". The queue is stalled: {change['stalled']}" if change["stalled"] and not paused else ""
     return f"{place}, waiting for {waiting}{pause}{stall}"
+
+
+def advice_row(advice: Mapping[str, Any], command: Callable[[str], str]) -> list[object]:
+    log = (
+        command(f"logs --build {advice['build']}") if advice["build"] and advice["state"] != "passed" else ""
+    )
+    return [advice["job"], advice["state"], few(advice["tests"]) or advice["note"], log]
 
 
 def expected(change: Mapping[str, Any]) -> str | None:

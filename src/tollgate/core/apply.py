@@ -23,6 +23,7 @@ from tollgate.core.model import (
     ShardResult,
 )
 from tollgate.core.quarantine import lists as quarantine
+from tollgate.core.sides.advice import apply_advice
 from tollgate.core.sides.apply_sides import apply_side
 from tollgate.core.state import BUILD_ID_GAP, State
 from tollgate.core.verdicts import apply_doubt, ci_losses
@@ -249,6 +250,7 @@ def apply(state: State, record: r.Record) -> None:
             _evict(state, record)
         case _:
             apply_side(state, record)
+            apply_advice(state, record)
 
 
 def _approve(state: State, record: r.Approved) -> None:

@@ -50,6 +50,8 @@ from tollgate.core.quarantine.model import Withheld
 from tollgate.core.refusals import HostTrial
 from tollgate.core.requests import Requests
 from tollgate.core.scarce_labels import ScarceLabels
+from tollgate.core.sides.advice import is_advised
+from tollgate.core.sides.advisor import Advisor
 from tollgate.core.sides.sides import Sides
 from tollgate.core.state import State
 from tollgate.core.thresholds import THRESHOLDS
@@ -130,6 +132,7 @@ class Gate:
         self._partners = PartnerSearch(self._ledger, self.planner)
         self._rebuilds = Rebuilds(config, self._ledger)
         self.sides = Sides(self._ledger)
+        self._advisor = Advisor(state, self.sides)
         # The real one is made at the first step, where it may raise.
         self.policy: Policy = Idle(self._followed_jobs, state, state.memories.get(config.queue.policy, {}))
         self._policy_is_stale, self._is_searching = True, False
@@ -653,6 +656,7 @@ class Gate:
         elif state.main and self._is_configured():
             pauses.forget_stale_refusal(now)
             self._follow_edits()
+            wakes.append(self._advisor.step(now, self._followed_jobs))
             try:
                 wakes += self._plan()
             except _PolicyRaised as raised:
@@ -705,6 +709,8 @@ class Gate:
         for record in fresh:
             if not (type(record) in r.OF_SIDES or is_about_a_probe(self.state, record)):
                 self._unobserved.append(record)
+            if type(record) is r.Approved or type(record) is r.Withdrawn:
+                self._advisor.note(record)
             if type(record) is r.Rejected or type(record) is r.Withdrawn:
                 self._dropped.add(record.change)
                 self._urgency_may_have_lapsed |= self.state.changes[record.change].urgent
@@ -850,6 +856,7 @@ class Gate:
             and change.id not in state.needed_by
             and change.confirmation != "pending"
             and not self.seeks_partner(change.id)
+            and not is_advised(state, change)
             and not any(build.live for build in state.builds_of(change))
         ]
         changes = [change for change in ended if change.id not in state.appeals][:limit]

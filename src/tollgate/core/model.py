@@ -153,6 +153,21 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     member: Membership | None = None
 
 
+class Advice(Struct, frozen=True, gc=False):
+    """How a job with `voting = false` has fared with a change."""
+
+    job: str
+    # The id of its side build.
+    side: int
+    state: BuildState
+    # Once it has started: the build that has its log, and its first shard that failed.
+    build: int | None = None
+    shard: int = 0
+    tests: tuple[str, ...] = ()
+    # Why it has no result, or that it ran out of time.
+    note: str = ""
+
+
 class Change(Approval, kw_only=True):
     approved_at: float
     # Sorts the queue. Only `promote` makes it differ from the order of ids.
@@ -210,6 +225,7 @@ class Change(Approval, kw_only=True):
     promoted_by: str = ""
     withdrawn_by: str = ""
     waiver: Waiver | None = None
+    advice: tuple[Advice, ...] = ()
     # The builds that have it as their last change.
     builds: list[int] = field(default_factory=list)
     candidates: list[int] = field(default_factory=list)

@@ -78,7 +78,11 @@ class ScarceLabels:
             return []
         builds = [*state.chain_builds(front), *controls.of(state, front)]
         builds += controls.of_main(state) if state.doubt.failing else ()
-        return [each for each in builds if each.state == "waiting" and each.is_scoped]
+        return [each for each in builds if self._waits(each)]
+
+    def _waits(self, build: Build) -> bool:
+        """For workers, and with main's jobs."""
+        return build.state == "waiting" and build.is_scoped and build.job == self._state.job
 
     def replan(self, config: Config) -> None:
         """Call it before the policy plans. Builds that have started go on."""
@@ -88,7 +92,7 @@ class ScarceLabels:
         ample = self._pool[2].workers // config.shards
         for build in state.live() if is_news else ():
             is_for_queue = build.kind != "main" and build.purpose == "queue"
-            if not (is_for_queue and build.state == "waiting" and build.is_scoped):
+            if not (is_for_queue and self._waits(build)):
                 continue
             is_outdated = build.base_depth < state.root.depth
             is_scarce = self._limit(_jobs_of(config, [build])).builds < ample
@@ -109,6 +113,5 @@ class ScarceLabels:
 
 def _jobs_of(config: Config, builds: Iterable[Build]) -> tuple[Job, ...]:
     by_shard = [job for job in config.voting_jobs for _ in range(job.shards)]
-    own = (each for each in builds if each.shards == len(by_shard))
-    run = {by_shard[shard].name for each in own for shard in each.shard_numbers}
+    run = {by_shard[shard].name for each in builds for shard in each.shard_numbers}
     return tuple(job for job in config.voting_jobs if job.name in run)

@@ -122,6 +122,8 @@ class Bridge:
         self._problems: list[str] = []
         # By change id, the pull requests that were queued when this leader began.
         self._inherited: dict[int, int] = {}
+        # The changes whose pull requests have yet to hear of a job that does not vote.
+        self._advised: set[int] = set()
         self._troubles = Troubles()
 
     @property
@@ -316,11 +318,21 @@ class Bridge:
         self._add(self._news, self._service.pulls_due())
         queue = await self._ticker.read_queue()
         self._add(self._news, (each for each in self._ticker.news(queue) if each not in self._failed))
+        await self._follow_advice()
         if not self._silent:
             # What is held back must not slow the next round, which may bring an ending.
             with contextlib.suppress(Deferred):
                 await self._ticker.show(queue)
         return TICK_SECONDS + TICK_SECONDS_PER_CHANGE * len(queue)
+
+    async def _follow_advice(self) -> None:
+        self._advised.update(self._service.newly_advised())
+        for id in sorted(self._advised):
+            with contextlib.suppress(NotFound):
+                if number := self._watched.adopt(await self._service.change(id)):
+                    self._watched.add(id, number)
+                    self._add(self._news, [number])
+            self._advised.remove(id)
 
     async def _serve(self) -> None:
         while True:

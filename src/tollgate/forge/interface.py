@@ -377,6 +377,9 @@ class GateService(Protocol):
 
     def hold(self, changes: Mapping[int, str], outage: str, /) -> None: ...
 
+    def newly_advised(self) -> list[int]:
+        """The changes for which a job that does not vote has ended, since the last call."""
+
     async def withdraw(self, change: int, note: str, /) -> object: ...
 
     async def change(self, change: int, /) -> ChangeView: ...

@@ -204,6 +204,18 @@ class Messages:
         fact = f"The gate will not queue {self.name(change)} again by itself:"
         return f"**Still failed.** {fact}\n\n{_block(change.no_return)}\n\nTo queue it again, {self._ways}."
 
+    def advice(self, change: ChangeView) -> str:
+        parts = [f"**Jobs that do not vote**, for {self.name(change)}. They decide nothing."]
+        for each in change.advice:
+            log = f" See [its log]({self._dashboard}/#/builds/{each.build}?shard={each.shard})."
+            if each.state in ("waiting", "running"):
+                parts.append(f"`{each.job}` has no result yet.")
+            else:
+                words = {"passed": "passed", "failed": "**failed**"}.get(each.state, "has no result")
+                parts.append(f"`{each.job}` {words}.{log if each.build else ''}")
+                parts.append(_block("\n".join(each.tests) or each.note))
+        return "\n\n".join(filter(None, parts))
+
     def acceptance(self, command: Event, change: ChangeView | None, obstacle: str) -> str:
         waiting = f"**Waiting.** It will be queued once this is settled:\n\n{_block(obstacle)}"
         return f"{answer_marker(command)}\n\n" + (

@@ -77,6 +77,7 @@ class Report:
         """In groups. If a write is held back, so is the rest of its group."""
         answers = [[*self._answer(each)] for each in self._look.signals]
         groups = [*map(self._tell, self._look.changes), *map(self._tell_of_appeal, self._look.changes)]
+        groups += map(self._tell_of_advice, self._look.changes)
         groups += [*map(iter, answers), self._explain(answers)]
         groups += [self._confirm_cancel(), self._decline_cancel(), self._admit_lateness(writers)]
         return [[*each] for each in (*groups, self._show(shown))]
@@ -161,6 +162,15 @@ class Report:
             return
         if not self._said(opening):
             yield Comment(f"{opening}\n\n{text}")
+
+    def _tell_of_advice(self, change: ChangeView) -> Iterator[Write]:
+        """In a comment, since the forge's rules or the gate itself could take a failed status for a vote."""
+        if change.state == "withdrawn" or all(each.state in ("waiting", "running") for each in change.advice):
+            return
+        opening = appeal_marker(change, "advice")
+        text, said = f"{opening}\n\n{self._messages.advice(change)}", self._said(opening)
+        if not said or said.text.strip() != text:
+            yield Comment(text, all(each.state != "failed" for each in change.advice), replaces=said)
 
     def _shows_an_older_head(self, change: ChangeView) -> bool:
         """Once it is merged, Gitea forgets a push that came while it was closed."""

@@ -102,7 +102,7 @@ class SideMerges:
     async def jobs_for(self, side: Side, base: str, tree: str) -> Sequence[Job]:
         """`tree` is its commit merged into `base`, which is a commit of main."""
         config, objects = self._engine.view.job_sets.main, self._mirror.objects
-        jobs = [job for job in config.jobs if not side.jobs or job.name in side.jobs]
+        jobs = [job for job in config.jobs if (job.name in side.jobs if side.jobs else job.voting)]
         if not any(job.paths for job in jobs):
             return jobs
         touched = Touched(config.jobs, config.jobs_file, objects.read_tree)

@@ -7,6 +7,7 @@ from tollgate.base.errors import Conflict, TollgateError
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.service.gate_service import GateService
+from tollgate.core.sides.model import NEEDS_NO_JOB
 from tollgate.core.state import State
 from tollgate.git.commits import parse_landed
 from tollgate.git.merge.merge_tree import Conflicted
@@ -16,11 +17,15 @@ from tollgate.git.mirror.lost import lost_from
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.store.interface import Store, Term
 
+RECENT_RESULTS = 50
+
 
 class ServiceForForge:
     def __init__(self, service: GateService, state: State) -> None:
         self._state = state
         approvals, commands, queries, *_ = service
+        # The last leader may have gone between one of the latest results and the telling of it.
+        self._told = {*[*state.sides.ended][:-RECENT_RESULTS]}
         self.approve_pull_request = approvals.approve_pull_request
         self.pulls_due, self.stop_waiting = approvals.places.pulls_due, approvals.places.stop_waiting
         self.withdraw, self.hold = commands.withdraw, commands.hold
@@ -32,6 +37,11 @@ class ServiceForForge:
     @property
     def restored_at(self) -> float:
         return self._state.restored_at
+
+    def newly_advised(self) -> list[int]:
+        ended = self._state.sides.ended
+        new, self._told = [ended[id] for id in ended.keys() - self._told], {*ended}
+        return sorted({each.change for each in new if each.change and each.note != NEEDS_NO_JOB})
 
 
 @dataclass

@@ -14,6 +14,7 @@ from tollgate.core.appeals.model import RUN_REASONS
 from tollgate.core.gate_view import GateView
 from tollgate.core.model import REPLACED_BY_RETRY, Build, Change
 from tollgate.core.records import MAIN
+from tollgate.core.sides.advice import advice_on
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.explanation import NOT_CHECKED
@@ -58,6 +59,7 @@ def describe_change(
     config: Config, gate: GateView, forecast: Forecast, change: Change, now: float
 ) -> ChangeView:
     view = describe_approval(change)
+    view.advice = tuple(advice_on(gate.state, change)) if change.advice else ()
     if change.id in gate.state.off_main:
         change = replace(change, note=OFF_MAIN)
     if change.state == "merged":

@@ -19,6 +19,7 @@ SideEnding = Literal["passed", "failed", "cancelled", "lost"]
 KEPT_SIDES = 500
 # Of one side build's failed shards, so many keep the end of their log.
 KEPT_EXCERPTS = 3
+NEEDS_NO_JOB = "it needs none of the jobs"
 # An executor says this of a side build whose workers it needs.
 GAVE_WAY = "it gave its workers up to the queue"
 
@@ -28,7 +29,7 @@ class SideRequest(Struct, kw_only=True, omit_defaults=True, gc=False):
     commit: str
     # The commit of main that it is merged into. Empty: main as it is when each run is planned.
     onto: str = ""
-    # The names of the jobs that it may run. Empty: any.
+    # The names of the jobs that it may run. Empty: any that votes.
     jobs: tuple[str, ...] = ()
     key: str = ""
     # Who asked: the name of a token, of a person who signed in, or of an account on the forge.

@@ -18,7 +18,15 @@ from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.effects import Aside, Dispatch, PrepareSide, Release
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import MAX_SYMPTOMS, Seat, ShardResult, Symptom
-from tollgate.core.sides.model import GAVE_WAY, Side, SideEnding, SidePurpose, SideReason, SideRequest
+from tollgate.core.sides.model import (
+    GAVE_WAY,
+    NEEDS_NO_JOB,
+    Side,
+    SideEnding,
+    SidePurpose,
+    SideReason,
+    SideRequest,
+)
 
 # Behind every other build. Someone is waiting for a try, so that comes first.
 PRIORITIES: dict[SidePurpose, int] = {"try": 2 * 10**9, "advice": 3 * 10**9}
@@ -72,7 +80,7 @@ class Sides:
             return
         shard_jobs = (CI_MACHINE,) if jobs is None else tuple(j.name for j in jobs for _ in range(j.shards))
         if not shard_jobs:
-            self._end(side, "cancelled", note="it needs none of the jobs")
+            self._end(side, "cancelled", note=NEEDS_NO_JOB)
             return
         run, priority = self._state.next_build, PRIORITIES[side.purpose]
         self._ledger.write(r.SidePlanned(now, id, run, base, tree, self._state.job, shard_jobs, priority))
@@ -191,11 +199,17 @@ class Sides:
             for side in [each for each in self._table.live.values() if each.state == "waiting"]:
                 self._review(side, now)
         for purpose, due in self._due.items() if may_start else ():
-            while due and len(self._ready[purpose]) < MOST_READY:
+            while due and len(self._ready[purpose]) < MOST_READY and not self._is_early(next(iter(due))):
                 del due[id := next(iter(due))]
                 self._ready[purpose].add(id)
                 self._ledger.effects.append(PrepareSide(id))
         return self._looked_at + LOOK_SECONDS
+
+    def _is_early(self, id: int) -> bool:
+        """It could take the workers that its change's own build is about to ask for."""
+        change = self._state.changes.get(self._table.live[id].change or 0)
+        builds = self._state.builds_of(change) if change and change.state == "queued" else ()
+        return any(each.state == "waiting" for each in builds)
 
     def _review(self, side: Side, now: float) -> None:
         state, run = self._state, side.run

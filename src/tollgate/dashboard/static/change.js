@@ -1,6 +1,7 @@
 // One change: where it stands, why it is suspected, and each of its builds.
 
 import { actionButton } from "./actions.js";
+import { adviceCard } from "./advice.js";
 import { get, now } from "./api.js";
 import { buildPanel, failedTests, isProbe, isRebuild, kindOf, runTime } from "./build.js";
 import { h, patch } from "./dom.js";
@@ -35,7 +36,7 @@ export function changePage(id) {
     const shown = wanted.map((each) => builds.find((build) => build.id === each)).find(Boolean) ?? builds.at(-1);
     return () => {
       document.title = `Change ${change.id}: ${titleOf(change)} · Tollgate`;
-      patch(top, summary(change, causes, holdUp, status, later ? [] : allowed.actions, later), history(change, own, shown));
+      patch(top, summary(change, causes, holdUp, status, later ? [] : allowed.actions, later), adviceCard(change), history(change, own, shown));
       patch(bottom, search(change, probes, shown), appeal(change, builds.filter(isRebuild), shown));
       panel.show(shown, parameters.get("shard"), shown && excused(change, shown));
     };

@@ -1,0 +1,52 @@
+"""What a change keeps of its jobs that do not vote. Each job is one side build."""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from tollgate.core import records as r
+from tollgate.core.model import MAX_NAMED_TESTS, Advice, Change
+from tollgate.core.sides.model import NEEDS_NO_JOB, Side
+from tollgate.core.state import State
+
+
+def apply_advice(state: State, record: r.SideRecord) -> None:
+    """After the side build's own transition. That is forgotten long before the change is."""
+    side = state.sides.get(record.side) if isinstance(record, (r.SideAsked, r.SideEnded)) else None
+    if side and side.purpose == "advice" and (change := state.changes.get(side.change or 0)):
+        own = _advice_of(side)
+        change.advice = tuple(({each.job: each for each in change.advice} | {own.job: own}).values())
+
+
+def advice_on(state: State, change: Change) -> Iterator[Advice]:
+    """As it stands now, without the jobs that its diff did not call for."""
+    for kept in change.advice:
+        if kept.state != "waiting":
+            yield from [kept] * (kept.note != NEEDS_NO_JOB)
+        elif side := state.sides.live.get(kept.side):
+            yield _advice_of(side)
+        else:
+            yield replace(kept, state="lost", note="the gate was restored before it had a result")
+
+
+def is_advised(state: State, change: Change) -> bool:
+    """Whether some result is still to come."""
+    return any(each.side in state.sides.live for each in change.advice)
+
+
+def _advice_of(side: Side) -> Advice:
+    advice, run = Advice(side.jobs[0], side.id, side.state, note=side.note), side.run
+    if side.reason == "conflict":
+        return replace(advice, state="cancelled", note="the change does not merge into main by itself")
+    if not (run and run.seats):
+        return advice
+    failed = [each for each in run.results if each.outcome != "passed"]
+    shards = {each.shard for each in failed}
+    named = [each.test for each in failed] + [each.test for each in run.symptoms if each.shard in shards]
+    return replace(
+        advice,
+        build=run.id,
+        shard=min(shards, default=0),
+        tests=tuple(dict.fromkeys(filter(None, named)))[:MAX_NAMED_TESTS],
+        note="it ran out of time" if side.reason == "timeout" else side.note,
+    )
