@@ -62,7 +62,7 @@ def app_of(forwarder, answer=None):
     return app
 
 
-@pytest.mark.parametrize("limit", ["MOST_APPROVALS", "MOST_WRITES"])
+@pytest.mark.parametrize("limit", ["MOST_APPROVALS", "MOST_PASSED_ON"])
 async def test_an_approval_with_no_turn_is_told_when_to_come_back_and_an_order_passes(monkeypatch, limit):
     monkeypatch.setattr(forwarding, limit, 1)
     monkeypatch.setattr(forwarding, "LONGEST_WAIT_SECONDS", 0.01)

@@ -27,8 +27,8 @@ ELECTION_SECONDS = 3.0
 ANSWER_SECONDS = 80.0
 # Passed on at once: so many approvals, and so many other writes, since an order must not wait behind a burst.
 # Reads have their own limits, in `readers.py`, and wait behind none of these.
-# With 500, a long burst left the leader's batches half empty.
-MOST_WRITES = 1000
+# With fewer approvals, the end of a long burst leaves the leader's batches half empty.
+MOST_PASSED_ON, MOST_WRITES = 2000, 1000
 # So many approvals are passed on at once and by themselves. Any more are gathered into bundles.
 MOST_ALONE = 16
 # In the leader's hands at once: a batch for each step of admission.
@@ -71,7 +71,7 @@ class Forwarder:
         self, session: aiohttp.ClientSession, election: Election, bundles: Bundles | None = None
     ) -> None:
         self._session, self._election, self._bundles = session, election, bundles
-        self._approvals_out, self._other_writes_out = _lane(MOST_WRITES), _lane(MOST_WRITES)
+        self._approvals_out, self._other_writes_out = _lane(MOST_PASSED_ON), _lane(MOST_WRITES)
         self._approvals = _lane(MOST_APPROVALS)
 
     async def via_leader(self, request: web.Request, answer: OnLeader[T]) -> T | Reply:
