@@ -197,14 +197,12 @@ class Gate:
         tree: str,
         arrived: Sequence[int] = (),
         reached: Sequence[str] = (),
-        forced: bool = False,
         jobs: Found | None = None,
     ) -> None:
         """The origin's main, read just now with no landing in flight. Call `step` at once.
 
         If it has moved: `arrived` are the queued changes that it holds, and `reached` the commits
-        that it holds and that the others cover. It is `forced` if it lacks the state's main.
-        Under `repo.jobs_file`, `jobs` are what it has there.
+        that it holds and that the others cover. Under `repo.jobs_file`, `jobs` are what it has there.
         """
         state, ledger = self.state, self._at(now)
         if state.landing is not None:
@@ -216,7 +214,7 @@ class Gate:
                 self.arrived(now, commit, id)
             for first in range(0, len(reached), REACHED_AT_ONCE):
                 ledger.write(r.Reached(now, tuple(reached[first : first + REACHED_AT_ONCE])))
-            ledger.write(r.MainMoved(now, commit, tree, state.next_candidate, forced=forced))
+            ledger.write(r.MainMoved(now, commit, tree, state.next_candidate))
             ledger.cancel_void(scouts_too=True)
             self.planner.hand_merges.main_moved()
         self.configure(now, jobs)

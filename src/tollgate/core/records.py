@@ -103,8 +103,6 @@ class MainMoved(Fact, frozen=True):
     root: int
     # Only before format 4: what queued changes cover now, where that differs.
     covers: dict[int, tuple[str, ...]] = {}
-    # It lacks the commit that main was at.
-    forced: bool = False
 
 
 class Reached(Fact, frozen=True):

@@ -241,15 +241,10 @@ class Lander:
                 if lost := await ends_of_lost(self._mirror, compared or self._state.main, main):
                     self._engine.submit(Gate.forced_off, lost[:MOST_FORCED_OFF])
                 await self._takeover.lost_merges.follow(main, may_have_lost=bool(lost))
-            forced = await self._lacks_the_last(main)
             await self._report_in_turns(main, arrived)
-            self._report(main, arrived, reached := sorted(covered.difference(outside)), forced=forced)
+            self._report(main, arrived, reached := sorted(covered.difference(outside)))
             if reached:
                 self._pins.sweep_soon()
-
-    async def _lacks_the_last(self, main: Main) -> bool:
-        last, mirror = self._state.main, self._mirror
-        return bool(last) and not (mirror.has(last) and await mirror.ancestry.holds(main.commit, last))
 
     async def _report_in_turns(self, main: Main, arrived: list[int]) -> None:
         """Thousands at once would outlast the lease. Nothing is decided meanwhile."""
@@ -261,9 +256,9 @@ class Lander:
                 await self._engine.stored()
                 began = time.monotonic()
 
-    def _report(self, main: Main, arrived: list[int], reached: list[str], *, forced: bool = False) -> None:
+    def _report(self, main: Main, arrived: list[int], reached: list[str]) -> None:
         jobs = self._assembler.jobs_files.in_tree(main.tree)
-        self._engine.submit(Gate.main_read, main.commit, main.tree, arrived, reached, forced, jobs)
+        self._engine.submit(Gate.main_read, main.commit, main.tree, arrived, reached, jobs)
         self._heed(main)
         self._engine.step()
 

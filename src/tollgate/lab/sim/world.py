@@ -384,8 +384,7 @@ class World:
         arrived = [id for id, commit in commits.items() if commit in origin.content()]
         covered = {each for id in commits.keys() - arrived for each in state.changes[id].covers}
         reached = sorted(each for each in covered if each in origin.content())
-        forced = bool(state.main) and origin.main != state.main and state.main not in origin.line
-        self.gate.main_read(self.now, origin.main, origin.commits[origin.main], arrived, reached, forced)
+        self.gate.main_read(self.now, origin.main, origin.commits[origin.main], arrived, reached)
 
     def _landed_since_fork(self, change: Change) -> list[LandedWork]:
         origin, found = self.origin, list[LandedWork]()
