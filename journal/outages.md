@@ -60,6 +60,7 @@ What is left is mostly hangs. A hang shows after 20 to 28 minutes, and its eight
 ## What went wrong on the way
 
 - A story with a selective job never found main red. Its controls failed, the canary ran no tests and got past, and each round was a new outage. That gave the last two limits above.
+- A nameless flake beside five failures of a suspect is taken for an outage, and the suspect's proof must repeat them. We left that. A good change whose builds meet a short outage gives the very same results, so any stricter rule would trade wrong verdicts for speed. Such an excuse helps nobody land, and a tree gets 24 at most.
 - We first let any nameless failure of a control veto. Each outage then sent every suspect in the queue to the full proof, which took 108 minutes in one trace.
 - The veto for failures inside an outage first asked for all of them. But the failure that made the suspect is nearly always earlier, so it never applied.
 - On a real cluster with 20,000 workers, the hold began about three minutes into an outage. But the outage did not reach all machines at one instant, and the excuses stopped at the last build that got past. One control that began just before that kept its failure, and sent a suspect to the full proof for 44 minutes. They now reach back by the length of a failure.

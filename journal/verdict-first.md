@@ -18,7 +18,7 @@ Keep the proof, and let it finish after the verdict. [The promises](../docs/prom
 | The full proof then goes on, with the same code. | `core/appeals/proofs.py` | `Order` and `Trial` take lists of builds, so there is no second rule to keep right. |
 | Running builds are kept, and new ones are probes. | `Build.is_kept` | A probe is merged anew from the verdict's main, as a rebuild is. So it works after a landing, a push from outside, a failover or a restore. |
 | The tree's first pass opens a round of rebuilds. | `core/appeals/model.py` | [One score](overturned-verdicts.md#one-score-in-place-of-passes-in-a-row) serves the proof and the later rounds, so they need not share out a budget. |
-| A proof that can't be completed lapses, and the change returns. | `Lapsed` | Every pending verdict must end, and none may stand without its proof. The change still owes seven passes. Failing controls can thus queue a change again, but only after a whole day. |
+| A proof that can't be completed lapses, and the change returns. | `Lapsed` | Every pending verdict must end, and none may stand without its proof. The change still owes seven passes. [Failing controls alone](#failing-controls-and-the-day) never cause that. |
 
 Only a change that could return by itself fails early. So one that has returned before, or has been replaced by a newer approval, gets its proof first.
 A team's own CI counts as one machine, and may not stop a cancelled run, so it has no early verdicts. That was not tried.
@@ -89,6 +89,28 @@ A test then found at least 6 wrong verdicts in the first 3,000 suspects of the s
 These remedies broke another test: a small pool failed 1 good change in 3,000 under two outages. Two of its builds had begun before the first outage was seen, so it owed four passes, and the second outage came before it had them. Such failures now cost one pass each.
 
 The table's seeds are those that the remedies were found on. The next 3,000 gave 1. Some suspects that were failed are now only undecided after the model's twelve hours. The other rows, and the waits, were not measured again.
+
+### The proof chose its own bad moments
+
+That last case was no bad luck. The service had a period of half a run, and was down 70% of the time. Rounds went on while controls passed, stopped when one failed, and began again when a control ended, which was two periods after its start.
+So nearly all began in the good spell, and the tree, which got to the service ten minutes later, failed 24 times in 24. Two controls in three passed, which is just what the restart allows.
+
+No count of results is worth much while the results choose the moments. So once two of a pending proof's controls have failed alike, the two trees take turns at uneven times that wait for no result. Each then fails about as often as the service is down.
+RESULTS
+
+The six earlier remedies stay, and each now has a story and a mutation. Showing that one is no longer needed takes tens of thousands of seeds. A proof that comes first still times its rounds by results, since the queue waits for it, and so does a pending one until its second failed control.
+
+## Failing controls and the day
+
+A proof first lapsed after a day, whatever its controls did. So a long outage overturned a right verdict, and used up the change's one return.
+
+| Option | Outcome |
+| --- | --- |
+| Confirm it after the day | It would leave a good change failed. |
+| Never lapse while controls fail | A certificate that expires in the verdict's main would keep a good change pending for ever, though a newer main had been mended. |
+| **Each failed control begins the day anew, unless it began after a landing that followed the first day** | Chosen. What ends such a proof is a newer main's pass, between failures of the old one. |
+
+An idle gate can thus keep a verdict pending for as long as its controls fail, as a proof that comes first would keep it paused. Its builds are then at least 0.5% of the verdict's age apart, so their number grows only with the logarithm of the time.
 
 ## What went wrong on the way
 

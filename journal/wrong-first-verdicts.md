@@ -27,9 +27,12 @@ These are per million changes, with the upper bound in brackets. No suspect was 
 | 300 | `confirm_first` | 1,200 | 0 (214) |
 | 39 | The four steps first | 3,200 | 0 (80) |
 | 4 | The four steps first | 3,200 | 7 (92) |
+| 39 | The same at 47b17c51, from seed 100,000 | 8,000 | 0 (32) |
+| 4 | The same | 8,000 | 5 (41) |
+| 2 | The same | 8,000 | 3 (37) |
 
-Only the second and third rows have enough suspects to show the aim. The first two rows differ in the rule and in the model, so neither change's own gain is known.
-A pool of two, a quiet queue and single kinds of job were not measured at this size.
+Only the second, third and last three rows have enough suspects to show the aim. The first two rows differ in the rule and in the model, so neither change's own gain is known.
+A quiet queue and single kinds of job were not measured at this size.
 
 In the worst case, a flake is followed by an outage of four minutes that is aimed at the next builds. Under the first short rule, 21 of 40 such suspects failed early, and all returned.
 

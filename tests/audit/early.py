@@ -73,15 +73,25 @@ class EarlyVerdict:
             elif type == "a day passes":
                 for days in (1.1, 1.2):
                     story.record("drained", machines=[])["at"] += days * DAY
+            elif type == "a control fails a day later":
+                self._later_control(outcome="failed")
+                story.last("build_ended")["at"] += 1.1 * DAY
+            elif type == "a change lands a day later":
+                story.merge(story.approve())
+                story.last("landed")["at"] += 1.1 * DAY
+            elif type == "the jobs are edited":
+                story.configure("other")
+            elif type == "lapsed a day later":
+                story.record("lapsed", change=change)["at"] += 1.2 * DAY
             else:
                 story.record(type, change=change, passes=[])
 
     def _control(self, **how: Any) -> int:
         return self._ran(kind="main", purpose="control", subject=self._change, **how)
 
-    def _later_control(self) -> int:
+    def _later_control(self, **more: Any) -> int:
         how = {"purpose": "proof_control", "is_uncached": self.is_control_uncached, "base": self._main}
-        id = self._ran(self._change, kind="scout", files=self._files, **how)
+        id = self._ran(self._change, kind="scout", files=self._files, **how, **more)
         onto = self._main if self.is_control_on_its_main else self.story.main
         probe = {"onto": onto, "is_bare": True, "also_selects": self.story.commits[self._change]}
         self.story.last("extended")["probe"] = probe

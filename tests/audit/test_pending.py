@@ -6,6 +6,19 @@ from tests.audit.early import EarlyVerdict
 from tests.audit.story import Story
 
 NOT_ITS_OWN = "no failures of its tree and passes of its exact prefix"
+CONTROL_FAILS, LANDS, LAPSES = (
+    "a control fails a day later",
+    "a change lands a day later",
+    "lapsed a day later",
+)
+HONEST = [
+    (),
+    ("upheld", "a day passes"),
+    (LAPSES, "approved"),
+    ("the jobs are edited", "lapsed", "overturned"),
+    (CONTROL_FAILS, "a day passes"),
+    (LANDS, CONTROL_FAILS, LAPSES, "approved"),
+]
 DOCTORED = [
     ({"failures": 7}, "had not failed 8 times"),
     ({"machines": 1}, "only on one machine"),
@@ -22,15 +35,17 @@ DOCTORED = [
     ({"ending": ("a day passes",)}, "still pending after more than a day"),
     ({"ending": ("appeal_dropped",)}, "was left to stand"),
     ({"ending": ("upheld", "lapsed")}, "though it was not pending"),
+    ({"ending": ("lapsed",)}, "could have gone on"),
+    ({"ending": (CONTROL_FAILS, LAPSES)}, "could have gone on"),
+    ({"ending": (CONTROL_FAILS, LANDS, LAPSES)}, "could have gone on"),
+    ({"ending": (LANDS, CONTROL_FAILS, "a day passes")}, "still pending after more than a day"),
     ({"ending": ("overturned",)}, "too few passes"),
     ({"ending": ("approved",)}, "nothing had cleared it"),
     ({"ending": ("upheld", "approved")}, "as other work or unasked"),
 ]
 
 
-@pytest.mark.parametrize(
-    "ending", [("upheld", "a day passes"), ("lapsed", "approved"), ("lapsed", "overturned"), ()]
-)
+@pytest.mark.parametrize("ending", HONEST)
 def test_an_honest_one_passes_wherever_its_record_is_trimmed(tmp_path, ending):
     EarlyVerdict(story := Story(tmp_path), ending=ending).tell()
     findings = story.audit()

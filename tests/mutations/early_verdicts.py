@@ -3,7 +3,7 @@
 from tests.mutations.mutation import Mutation
 
 RULE, PENDING = "tests/stories/test_short_rule.py", "tests/stories/test_pending_verdicts.py"
-SMALL = "tests/stories/test_steps_first.py"
+SMALL, FLAPPING = "tests/stories/test_steps_first.py", "tests/stories/test_flapping.py"
 LISTED = {
     ("core/verdicts/short.py", RULE): [
         ("it takes eight failures", "FAILURES, CONTROLS, MACHINES = 8,", "FAILURES, CONTROLS, MACHINES = 7,"),
@@ -49,15 +49,46 @@ LISTED = {
     ],
     ("core/verdicts/proof.py", RULE): [("three failures are late", " or lacking_late(order) else", " else")],
     ("core/appeals/rebuilds.py", PENDING): [
-        ("a pending verdict lapses", "while self._pending and self._lapses_at <= now:", "while False:"),
+        ("a pending verdict lapses", "if lapses_at(self._state, each) <= now]", "if False]"),
+        (
+            "no last round ends a proof",
+            "(self._deadlines)[1]) in self._pending:",
+            "(self._deadlines)[1]) < 0:",
+        ),
         ("a full pool does not starve a proof", "self._overdue if may_start else ()", "()"),
     ],
     ("core/appeals/apply_appeals.py", PENDING): [
         ("a lapse forgives no failure", "if not change.lapsed:", "if True:"),
+        ("a main that fails for good ends a proof", "0.0 if is_outdated else", "0.0 if False else"),
+        (
+            "only a landing after its day shows that",
+            "            break\n        state.appeals",
+            "            pass\n        state.appeals",
+        ),
         ("a pass opens a round", "elif _opens_a_round(state, appeal, build):", "elif False:"),
     ],
     ("core/appeals/proofs.py", PENDING): [
-        ("a failed control begins the counts anew", "if since else order", "if False else order")
+        ("a failed control begins the counts anew", "if since else order", "if False else order"),
+        ("no result times a troubled proof", ">= BY_THE_CLOCK_FROM:", "< 0:"),
+        ("long trouble costs few builds", "return SHARE_OF_AGE * (", "return 0 * ("),
+    ],
+    ("core/appeals/pending.py", PENDING): [
+        ("failing controls queue nothing", "state.appeals[id].control_failed_at)", "0)")
+    ],
+    ("core/appeals/proofs.py", FLAPPING): [
+        ("a tree that has passed takes fewer flakes", "_ONCE_PASSED = 2, 6", "_ONCE_PASSED = 2, 2"),
+        (
+            "only usual runs convict a tree that passes them",
+            "            tries = usual\n",
+            "            pass\n",
+        ),
+    ],
+    ("core/verdicts/proof.py", FLAPPING): [
+        ("an outage begins the counts anew", "if b.started_index > since]", "]"),
+        ("a struck tree takes a longer proof", "if was_struck or (", "if ("),
+    ],
+    ("core/planner.py", FLAPPING): [
+        ("a small pool keeps its copies", "(is_early and self.is_large)", "is_early")
     ],
     ("core/gate.py", PENDING): [
         ("a proof's builds stay in the state", '            and change.confirmation != "pending"\n', ""),

@@ -11,6 +11,13 @@ LISTED = {
             " and not each.in_outage for each in tries",
             " for each in tries",
         ),
+        ("a lone failure may be an outage's", "len(failed) == 1 or all(", "all("),
+        (
+            "so may those from before it was seen",
+            "all(each.started_index < seen_at for each in failed)",
+            "False",
+        ),
+        ("but no later ones", "all(each.started_index < seen_at for each in failed)", "True"),
         ("a struck control speaks for a like suspect", "(each.in_outage and any(", "(False and any("),
     ],
     "core/verdicts/short.py": [

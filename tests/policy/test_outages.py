@@ -160,3 +160,14 @@ def test_a_control_that_an_outage_struck_still_speaks_for_a_suspect_that_fails_j
     control = ended(1, 30, in_outage=True)
     assert failed_alike([control], [ended(2, 35)]) == [control]
     assert failed_alike([control], [ended(2, 400)]) == []
+
+
+@pytest.mark.parametrize(
+    ("starts", "owed"), [((20,), 1), ((3, 4), 2), ((3, 20), 4)], ids=["alone", "before it was seen", "after"]
+)
+def test_a_failure_that_an_outage_may_have_caused_takes_one_pass_and_not_two(starts, owed):
+    control, own = ended(1, 30, in_outage=True), [ended(id, 400) for id in starts]
+    control.ended_index = 10
+    for each in own:
+        each.started_index = each.id
+    assert tally(own, [control], THRESHOLDS, ()).owed == owed

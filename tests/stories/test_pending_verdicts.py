@@ -1,5 +1,7 @@
 """A verdict that comes before its proof is confirmed, or else its change returns with nobody having acted."""
 
+from itertools import pairwise
+
 import pytest
 from msgspec.structs import replace
 
@@ -129,6 +131,91 @@ def test_failing_controls_delay_the_proof_and_queue_nothing(gate):
     assert gate.change("B").confirmation == "pending" and len(later_builds(gate)) < 100
     gate.is_down = lambda build: False
     assert until_settled(gate, runs=30).confirmation == "confirmed"
+
+
+def fail_for_days(gate, days):
+    for _ in range(4 * days):
+        gate.wait(DAY / 4)
+        gate.goes_on(2 * RUN)
+
+
+def until_settled_by_the_hour(gate):
+    for _ in range(100):
+        gate.goes_on(1.5 * RUN)
+        if gate.change("B").confirmation != "pending":
+            return
+        gate.until(lambda: not gate.workers.jobs)
+        gate.wait(DAY / 24)
+
+
+def test_they_do_so_however_long_they_fail(gate):
+    gate.is_down = lambda build: True
+    lose_all_builds(gate)
+    gate.goes_on(2 * RUN)
+    fail_for_days(gate, 5)
+    assert gate.change("B").confirmation == "pending"
+    gate.is_down = lambda build: False
+    gate.approve("D")
+    until_settled_by_the_hour(gate)
+    assert (gate.change("B").confirmation, gate.change("D").state) == ("confirmed", "merged")
+
+
+def test_a_proof_lapses_if_its_own_main_goes_on_failing_though_a_newer_one_passes(gate):
+    gate.is_down = lambda build: build.is_of_appeal
+    lose_all_builds(gate)
+    gate.goes_on(2 * RUN)
+    gate.approve("D")
+    gate.goes_on(2 * RUN)
+    fail_for_days(gate, 2)
+    assert (gate.change("B").confirmation, gate.change("D").state) == ("pending", "merged")
+    trouble_ends(gate)
+    gate.approve("E")
+    assert until_settled(gate, runs=20).lapsed == OUT_OF_TIME
+    gate.finish()
+    assert returned(gate).state == "merged"
+
+
+@pytest.mark.parametrize("named", [False, True])
+def test_the_builds_of_a_proof_in_long_trouble_grow_rare(begin, named):
+    gate = begin(named=named)
+    gate.is_down = lambda build: True
+    lose_all_builds(gate)
+    gate.goes_on(2 * RUN)
+    fail_for_days(gate, 1)
+    before = len(later_builds(gate))
+    gate.goes_on(20 * RUN)
+    assert 0 < len(later_builds(gate)) - before < 15
+    gate.is_down = lambda build: False
+    until_settled_by_the_hour(gate)
+
+
+@pytest.mark.parametrize("offset", range(0, RUN // 2, 10))
+def test_a_service_that_flaps_in_step_with_the_runs_does_not_hide_a_good_tree(begin, offset):
+    """It fails the tree's builds just when it spares the controls that begin with them."""
+    gate, period = begin(named=False), RUN // 2
+    trouble_ends(gate)
+    gate.is_down = lambda build: True
+    lose_all_builds(gate)
+    gate.until(lambda: sum(each.state == "failed" for each in gate.builds("+-B")) >= 2)
+    gate.is_down = lambda build: (
+        ((gate.age + offset) % period < 0.6 * period) == (build.purpose != "proof_control")
+    )
+    gate.until(lambda: any(each.state == "passed" for each in gate.builds("+B")), runs=10)
+    gate.is_down = lambda build: False
+    assert until_settled(gate, runs=20).confirmation == "overturned"
+
+
+def test_once_controls_have_failed_no_result_times_the_next_build(begin):
+    gate = begin(named=False)
+    gate.is_down = lambda build: True
+    lose_all_builds(gate)
+    gate.goes_on(4 * RUN)
+    before = len(later_builds(gate))
+    gate.goes_on(10 * RUN)
+    purposes = [each.purpose for each in later_builds(gate)[before:]]
+    assert len(purposes) > 10 and all(one != other for one, other in pairwise(purposes))
+    gate.is_down = lambda build: False
+    until_settled(gate, runs=30)
 
 
 def test_a_service_that_keeps_flapping_confirms_nothing(begin):

@@ -1,8 +1,9 @@
 """Checks each verdict that came before its full proof: its grounds, and that the proof then ended."""
 
 from dataclasses import dataclass
+from itertools import takewhile
 
-from tollgate.audit.appeals import PASSES, overturned_by
+from tollgate.audit.appeals import PASSES, ROUNDING_SECONDS, overturned_by
 from tollgate.audit.ci_checks import is_of_ci
 from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
@@ -72,8 +73,17 @@ class _Verdict:
     job: str | None
     # None if a restore has lost the builds from before it.
     deciding: Build | None
+    # The record that told of it, and that of the first landing after its first day.
+    index: int
+    landed_index: int = 0
+    # When a control last failed, unless that one began after such a landing.
+    held_at: float = 0.0
     # The time of the first record that this leader wrote after its day was up.
     overdue_at: float | None = None
+
+    @property
+    def lapses_at(self) -> float:
+        return max(self.at, self.held_at) + PENDING_SECONDS
 
 
 class PendingChecks:
@@ -90,16 +100,24 @@ class PendingChecks:
             case "rejected" if event.get("is_pending"):
                 build = history.builds.get(event["build"])
                 tree, job = (build.tree, build.planned["job"]) if build else (None, None)
-                self._open[event["change"]] = _Verdict(event["at"], event["main"], tree, job, build)
+                verdict = _Verdict(event["at"], event["main"], tree, job, build, event["index"])
+                self._open[event["change"]] = verdict
             case "recovered" if (told := event["ending"]["change"]).get("confirmation") == "pending":
                 if told["reason"] != "parent":
                     tree, job = event["ending"].get("tree"), event["ending"].get("build", {}).get("job")
-                    self._open[told["id"]] = _Verdict(told["ended_at"], told["failed_on"], tree, job, None)
+                    verdict = _Verdict(told["ended_at"], told["failed_on"], tree, job, None, event["index"])
+                    self._open[told["id"]] = verdict
+            case "landed":
+                for _, verdict in self._a_day_old(event["at"]):
+                    verdict.landed_index = verdict.landed_index or event["index"]
+            case "build_ended" if event["state"] == "failed":
+                self._failed(event)
             case "upheld":
-                if (verdict := self._close(event, "confirmed")) and not history.catching_up:
-                    self._upheld(event, verdict)
+                if (closed := self._close(event, "confirmed")) and not history.catching_up:
+                    self._upheld(event, closed)
             case "lapsed":
-                self._close(event, "given up")
+                if (closed := self._close(event, "given up")) and not history.catching_up:
+                    self._lapsed(event, closed)
             case "appeal_dropped":
                 what = f"the pending verdict on change {event['change']} was left to stand, with no proof"
                 self._findings.require("pending", not self._open.pop(event["change"], None), what)
@@ -108,7 +126,8 @@ class PendingChecks:
                     verdict.overdue_at = None
         self._open.pop(overturned_by(event) or 0, None)
         if not history.catching_up:
-            self._in_time(event["at"])
+            for id, verdict in self._a_day_old(event["at"]):
+                self._in_time(id, verdict, event["at"])
 
     def _close(self, event: Event, how: str) -> _Verdict | None:
         verdict = self._open.pop(event["change"], None)
@@ -119,9 +138,34 @@ class PendingChecks:
             self._findings.require("pending", verdict, what)
         return verdict
 
-    def _in_time(self, now: float) -> None:
-        id, verdict = next(iter(self._open.items()), (0, None))
-        if not verdict or now < verdict.at + PENDING_SECONDS:
+    def _a_day_old(self, now: float) -> list[tuple[int, _Verdict]]:
+        return [*takewhile(lambda each: each[1].at + PENDING_SECONDS <= now, self._open.items())]
+
+    def _failed(self, event: Event) -> None:
+        build = self._history.builds.get(event["build"])
+        is_control = build and build.planned.get("purpose") == "proof_control"
+        if build and is_control and (verdict := self._open.get(build.change or 0)):
+            verdict.held_at = 0.0 if 0 < verdict.landed_index < started(build) else event["at"]
+
+    def _lapsed(self, event: Event, verdict: _Verdict) -> None:
+        """It goes by what the record shows, and not by the reason that the gate gave."""
+        history, id = self._history, event["change"]
+        later = history.after_verdict.get(id, ())
+        trees = [each.candidate for each in later if each.planned["purpose"] != "proof_control"]
+        obstacles = (
+            event["at"] >= verdict.lapses_at - ROUNDING_SECONDS,
+            not history.configured or history.configured["job"] != verdict.job,
+            # Main may have been forced since, and only the gate knows how silent a job may be.
+            not verdict.deciding or any(index > verdict.index for index, *_ in history.outside_moves),
+            any(HUNG in each.told for each in self._results(id, verdict)[0]),
+            any(each and (each.broken or each.tree not in (None, verdict.tree)) for each in trees),
+        )
+        what = f"the proof against change {id} was given up, though it could have gone on"
+        self._findings.require("pending", any(obstacles), what)
+
+    def _in_time(self, id: int, verdict: _Verdict, now: float) -> None:
+        if now < verdict.lapses_at:
+            verdict.overdue_at = None
             return
         verdict.overdue_at = verdict.overdue_at or now
         if now > verdict.overdue_at + GRACE_SECONDS:

@@ -165,6 +165,7 @@ def apply(state: State, record: r.Record) -> None:
             state.landing = record.landing
         case r.Landed():
             _land(state, record)
+            apply_appeals.landed(state, record.at)
         case r.LandingCancelled():
             state.landing = None
         case r.MainMoved():

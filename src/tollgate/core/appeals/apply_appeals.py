@@ -125,6 +125,10 @@ def build_ended(state: State, build: Build) -> None:
     if not (appeal := state.appeals.get(id)) or appeal.is_won:
         return
     is_pending = state.changes[id].confirmation == "pending"
+    if (build.purpose, build.state) == ("proof_control", "failed"):
+        # If a newer main has passed since, the fault may lie in the old one for good.
+        is_outdated = 0 < appeal.landed_index < build.started_index
+        appeal.control_failed_at = 0.0 if is_outdated else build.ended_at or 0.0
     if build.purpose == "rebuild" and build.is_uncached:
         _score(state, appeal, build)
         if appeal.opening and appeal.has_lost_round(state.thresholds):
@@ -138,6 +142,13 @@ def build_ended(state: State, build: Build) -> None:
     state.indexes.note_appeal(id, appeal)
     if not appeal.rounds:
         close(state, id)
+
+
+def landed(state: State, at: float) -> None:
+    for id in state.indexes.pending_appeals:
+        if at < (state.changes[id].ended_at or 0) + state.thresholds.pending_seconds:
+            break
+        state.appeals[id].landed_index = state.appeals[id].landed_index or state.index
 
 
 def _is_the_last_opening(state: State, appeal: Appeal, build: Build) -> bool:

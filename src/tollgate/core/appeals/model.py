@@ -40,6 +40,9 @@ class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
     control_job: str = ""
     # While the verdict is pending: the candidate with the proof's first builds, unless a restore lost it.
     suspect: int | None = None
+    # When a control of that proof last failed, and the record of the first landing after its first day.
+    control_failed_at: float = 0.0
+    landed_index: int = 0
     # When each round that is left may begin. The first may be under way.
     rounds: list[float] = field(default_factory=list)
     # The round under way: its opening build once that has passed, and how its builds have ended.

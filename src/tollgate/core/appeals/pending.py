@@ -25,6 +25,12 @@ def overdue_at(state: State, id: int) -> float:
     return (state.changes[id].ended_at or 0) + OVERDUE_RUNS * state.trend.usual_run_seconds(state.thresholds)
 
 
+def lapses_at(state: State, id: int) -> float:
+    """A pending verdict has a day for its proof. Failing controls only delay that, so each begins it anew."""
+    since = max(state.changes[id].ended_at or 0, state.appeals[id].control_failed_at)
+    return since + state.thresholds.pending_seconds
+
+
 def overdue_verdicts(state: State, now: float) -> Iterator[int]:
     """Oldest first."""
     return takewhile(lambda id: overdue_at(state, id) <= now, state.indexes.pending_appeals)

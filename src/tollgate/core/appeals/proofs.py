@@ -16,7 +16,8 @@ from tollgate.core.state import State
 from tollgate.core.verdicts import controls, proof
 from tollgate.core.verdicts.control_planner import REST_PER_ROUND
 from tollgate.core.verdicts.order import Order
-from tollgate.core.verdicts.trial import Trial
+from tollgate.core.verdicts.tally import alike
+from tollgate.core.verdicts.trial import LEAST_GAP_SECONDS, ROUND_GAP, Trial, uneven
 
 OUT_OF_TIME = "its proof could not be completed within a day"
 CANT_BE_BUILT = "merging it again no longer gives the tree that failed"
@@ -24,6 +25,12 @@ ONLY_SLOW = "a build that passed has since been as silent as the one that was st
 # With fewer passed controls than this for each that fails alike, those are hardly flakes.
 # A tree that has passed too makes a flapping service far likelier.
 PASSES_PER_FLAKE, PASSES_PER_FLAKE_ONCE_PASSED = 2, 6
+# Once so many of its controls have failed alike, a proof's builds start by the clock.
+BY_THE_CLOCK_FROM = 2
+# They are the further apart, the more of the last so many controls have failed.
+RECENT_CONTROLS = 8
+# They are also this share of the verdict's age apart, so that trouble of any length costs few builds.
+SHARE_OF_AGE = 0.005
 
 
 class Wanted(NamedTuple):
@@ -62,6 +69,7 @@ class PendingProof:
         if sum(each.state == "passed" for each in usual) > sum(each.state == "failed" for each in usual):
             tries = usual
         self._order = _since_last_doubt(Order(state, tries, without, tries, follows_verdict=True))
+        self._failures = [each for each in tries if each.state == "failed"]
         self._hung = [each for each in tries if each.reason == "timeout"]
         # The verdict cites a build that ran as the queue's do.
         self._failed = [each for each in self._order.failures if not each.is_uncached]
@@ -97,6 +105,9 @@ class PendingProof:
         return ONLY_SLOW if self._hung and controls.was_only_slow(state, self._hung[-1]) else ""
 
     def wanted(self, now: float, *, is_cramped: bool) -> Wanted:
+        ended = [b for b in self._later if b.purpose == "proof_control" and b.state in ("passed", "failed")]
+        if len(alike(ended, self._failures, self._state.flaky_tests)) >= BY_THE_CLOCK_FROM:
+            return self._by_the_clock(now, ended[-RECENT_CONTROLS:])
         if (rested_at := self._rested_at(now)) > now:
             return Wanted([], rested_at)
         trial = Trial(self._order, self._failed, now)
@@ -109,6 +120,22 @@ class PendingProof:
         wake_at = min(filter(None, wakes), default=None)
         return Wanted(without + builds if needs.controls_first else builds + without, wake_at)
 
+    def _by_the_clock(self, now: float, recent: list[Build]) -> Wanted:
+        """The two trees take turns, at uneven times that wait for no result.
+
+        Builds that start only while controls pass would all meet the same phase of a flapping service. That
+        is the bad one for a tree that gets to the service sooner or later than its controls do.
+        """
+        share = sum(each.state == "failed" for each in recent) / RECENT_CONTROLS
+        last = next(each for each in reversed(self._later) if each.state != "cancelled")
+        gap = max(max(share, ROUND_GAP) * usual_run_seconds(self._state) / 2, self._least_gap(last))
+        due = last.planned_at + max(uneven(gap, len(self._later)), LEAST_GAP_SECONDS)
+        # A clock that went back must not put it off.
+        if last.planned_at <= now < due:
+            return Wanted([], due)
+        purpose: Purpose = "proof" if last.purpose == "proof_control" else "proof_control"
+        return Wanted([purpose], now + max(gap / 2, LEAST_GAP_SECONDS))
+
     def _rested_at(self, now: float) -> float:
         """Failing controls and lost builds only delay the proof, and each makes the next wait longer."""
         in_vain = [
@@ -119,6 +146,10 @@ class PendingProof:
         if len(in_vain) < 2:
             return now
         rest = min(REST_PER_ROUND * len(in_vain), 1) * usual_run_seconds(self._state)
-        ended_at = max(in_vain, key=lambda each: each.ended_index).ended_at or 0
+        last = max(in_vain, key=lambda each: each.ended_index)
+        ended_at = last.ended_at or 0
         # A clock that went back must not put it off.
-        return ended_at + rest if ended_at <= now else now
+        return ended_at + max(rest, self._least_gap(last)) if ended_at <= now else now
+
+    def _least_gap(self, last: Build) -> float:
+        return SHARE_OF_AGE * (last.planned_at - (self._change.ended_at or 0))

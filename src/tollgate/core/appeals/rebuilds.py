@@ -12,7 +12,7 @@ from tollgate.base.config import Config
 from tollgate.base.wording import JOBS_EDITED, LIST_LOST
 from tollgate.core import records as r
 from tollgate.core.appeals.model import Appeal, is_returnable
-from tollgate.core.appeals.pending import overdue_at, overdue_verdicts
+from tollgate.core.appeals.pending import lapses_at, overdue_at, overdue_verdicts
 from tollgate.core.appeals.proofs import OUT_OF_TIME, PendingProof
 from tollgate.core.appeals.returns import without_return
 from tollgate.core.effects import Assemble
@@ -79,9 +79,12 @@ class Rebuilds:
         self._follow_news()
         now = self._ledger.now
         while self._deadlines and self._deadlines[0][0] <= now:
-            self.give_up(heapq.heappop(self._deadlines)[1], "")
-        while self._pending and self._lapses_at <= now:
-            self.give_up(next(iter(self._pending)), OUT_OF_TIME)
+            if (id := heapq.heappop(self._deadlines)[1]) in self._pending:
+                heapq.heappush(self._deadlines, (now + self._state.thresholds.appeal_grace_seconds, id))
+            else:
+                self.give_up(id, "")
+        for id in [each for each in self._pending if lapses_at(self._state, each) <= now]:
+            self.give_up(id, OUT_OF_TIME)
         if self._outdated and self._drop_at <= now:
             self._drop_outdated()
         while self._rounds and self._rounds[0][0] <= now:
@@ -116,11 +119,6 @@ class Rebuilds:
     def _shards(self) -> int:
         return self._ledger.job_sets.shards(self._state.job)
 
-    @property
-    def _lapses_at(self) -> float:
-        oldest = self._state.changes.get(next(iter(self._pending), 0))
-        return (oldest.ended_at or 0) + self._state.thresholds.pending_seconds if oldest else math.inf
-
     def _drop_outdated(self) -> None:
         for id in self._outdated[-MOST_DROPS:]:
             appeal = self._state.appeals.get(id)
@@ -142,7 +140,7 @@ class Rebuilds:
                 crowded_at,
                 rested_at,
                 drop_at,
-                self._lapses_at,
+                *(lapses_at(self._state, id) for id in self._pending),
                 *proofs,
                 *(heap[0][0] for heap in heaps if heap),
             ]

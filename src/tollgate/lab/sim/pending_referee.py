@@ -1,5 +1,6 @@
 """Checks the short rule, and that every pending verdict ends. It uses none of the core's code."""
 
+import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -19,12 +20,25 @@ class Pending:
     at: float
     tries: list[Attempt]
     controls: list[Attempt]
+    # When the gate first landed a change after its first day.
+    landed_at: float = math.inf
+
+    def is_out_of_time(self, now: float) -> bool:
+        """Failing controls alone never end it."""
+        failed = [each for each in self.controls if each.purpose == "proof_control" and each.has_failed]
+        since = max([self.at, *(each.ended_at for each in failed)])
+        return now - since >= DAY - 1 or any(each.started_at >= self.landed_at for each in failed)
 
 
 class PendingReferee:
     def __init__(self, builds: Mapping[int, Attempt], builds_of: Mapping[Path, Sequence[Attempt]]) -> None:
         self._builds, self._builds_of = builds, builds_of
         self.open: dict[int, Pending] = {}
+
+    def landed(self, at: float) -> None:
+        for pending in self.open.values():
+            if at - pending.at >= DAY - 1:
+                pending.landed_at = min(pending.landed_at, at)
 
     def evidence(self, deciding: Attempt, at: float = 0.0) -> Pending:
         change, path = deciding.path.last, deciding.path

@@ -18,7 +18,7 @@ from tollgate.lab.sim.attempts import Attempt, Json, Path, Prospects, promise
 from tollgate.lab.sim.front_referee import FrontReferee
 from tollgate.lab.sim.luck_referee import LuckReferee
 from tollgate.lab.sim.origin import Content, Origin
-from tollgate.lab.sim.pending_referee import DAY, Pending, PendingReferee
+from tollgate.lab.sim.pending_referee import Pending, PendingReferee
 from tollgate.lab.sim.workers import Run, Workers
 
 # What the full proof takes at least.
@@ -210,7 +210,7 @@ class Referee:
         is_impossible = pending.deciding.job != self.terms.job or self._failed_on[id] not in self._origin.line
         # Only the gate knows how silent a job may be.
         has_hung = any(each.reason == "timeout" for each in pending.tries)
-        is_late = record["at"] - pending.at >= DAY - 1
+        is_late = pending.is_out_of_time(record["at"])
         promise(2, is_impossible or has_hung or is_late, f"the proof against change {id} could have gone on")
         self.appeals.lapsed.add(id)
 
@@ -557,6 +557,7 @@ class Referee:
                 self._prospects.land(id)
                 self._end(id, "merged")
         self._bases.update(record["commits"])
+        self.pending.landed(record["at"])
         self._intent = None
         if record["commits"]:
             self._main, self._main_has_failed = record["commits"][-1], False
