@@ -117,6 +117,7 @@ An idle gate can thus keep a verdict pending for as long as its controls fail, a
 - **False doubts were the whole tail.** With about eight controls for each suspect, one of them often flakes, and each veto costs one or two hours. Three kinds of "alike" were too wide: a known flaky test that the suspect failed beside a steady one, any named flake beside a hang, and any named flake beside a defect that goes by several names. So was the pass of a single shard. A job that names no tests still has this cost.
 - **A day on real machines found another.** A short outage failed one control, with no name, 22 minutes after ten builds had all failed one named test. That veto held 7,000 changes for 44 minutes. We briefly exempted such a control once a later build had failed that test again, and took that back, since any doubt must go to the full proof. The outage's excuses now reach back far enough to cover it.
 - **One was too narrow.** A control that had since been excused did not veto, though it had failed while the eight builds ran.
+- **The archive took vetoes away.** It kept neither an excused control nor a failed one of an earlier main, though both count. It still takes those of suspects that have left the queue.
 - **A flapping service got verdicts confirmed.** In the queue, failing controls turn main red, which begins a proof anew. Nothing did that after the verdict, and a small pool confirmed 7 wrong verdicts in 600. A failed control now begins the counts anew, which left 1 in 700. Doing so for every failed control kept a suite with 10% flakes from ever confirming. Doing so once the tree had passed held a half-failing change for about 50 runs, as an independent, model-run tester found. So it now takes over one failed control for every two that passed, or for every six once the tree has passed.
 - **Three flakes after an outage beat the late failures**, since they ended before two earlier builds could pass.
 - A proof's builds that stayed in a crowded pool made the gate wake at once, over and over.

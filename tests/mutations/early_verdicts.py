@@ -21,6 +21,14 @@ LISTED = {
         ("a replaced change gets its proof first", " or change.no_return", ""),
         ("so does an urgent one", " or change.urgent", ""),
     ],
+    ("core/verdicts/controls.py", RULE): [
+        (
+            "the archive leaves an excused veto",
+            "excused or (not state.doubt.is_red and",
+            "excused or (False and",
+        ),
+        ("the archive leaves an older main's veto", "(ahead.void and not ahead.landed)", "ahead.void"),
+    ],
     ("core/verdicts/short.py", PENDING): [("and a returned one", "has_used_its_return(change) or ", "")],
     ("core/rules.py", RULE): [
         ("a pass must be waiting", " and short.holds_up_a_pass(order.state, head)", ""),

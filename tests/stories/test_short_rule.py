@@ -186,6 +186,33 @@ def test_even_one_that_has_been_excused_since():
     assert not is_met(gate)
 
 
+def test_the_archive_does_not_take_such_a_veto_away():
+    gate = begin()
+
+    def fail_one_and_archive():
+        if gate.age == 20:
+            control = starts_control(gate)
+            gate.shard_ends(gate.workers.history[control.id][-1], 0, "failed", "B")
+            control.excused = True
+            gate.world.archive_ended(1000)
+            gate.settle()
+
+    gate.each_tick = fail_one_and_archive
+    assert not is_met(gate)
+
+
+def test_nor_that_of_other_suspects_controls_on_a_main_that_has_moved_on():
+    gate = begin()
+    failed = starts_control(gate, "C")
+    gate.shard_ends(gate.workers.history[failed.id][-1], 0, "failed", "B")
+    gate.lands("A")
+    gate.archives()
+    assert failed.id in gate.world.state.builds
+    gate.withdraw("C")
+    gate.archives()
+    assert failed.id not in gate.world.state.builds
+
+
 @pytest.mark.parametrize(("shown_by", "vetoes"), [(slice(2, 3), True), (slice(3), False)])
 def test_and_one_that_only_names_the_test_unless_a_control_has_passed_with_that(shown_by, vetoes):
     gate = begin()

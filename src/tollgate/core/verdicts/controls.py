@@ -113,8 +113,8 @@ def may_decide(state: State, control: Build) -> bool:
     change = state.changes.get(control.subject or 0)
     if change is None or change.state != "queued":
         return bool(change and change.confirmation == "pending")
-    # A red main is tested again without end.
-    is_open = (
-        control.state == "failed" and not control.excused and not state.candidates[control.candidate].void
-    )
-    return control.state == "passed" or is_open
+    ahead = state.candidates[control.candidate]
+    if control.state != "failed" or (ahead.void and not ahead.landed):
+        return control.state == "passed"
+    # An excused one is still a veto. But a red main is tested again without end, and begins each proof anew.
+    return not control.excused or (not state.doubt.is_red and control.started_index > state.blame_from)
