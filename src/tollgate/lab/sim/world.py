@@ -420,7 +420,8 @@ class World:
             tree, commit = parent.tree, change.commit
             if probe := candidate.probe:
                 is_of_appeal = any(each.is_of_appeal for each in self.state.builds_of(candidate))
-                if is_of_appeal and probe.onto not in origin.line:
+                # A leader goes by the main that it last read.
+                if is_of_appeal and probe.onto not in origin.line and self.state.main in origin.line:
                     self.gate.prefix_forced_off(self.now, change.id)
                     break
                 carried = [name for each in probe.carried for name in origin.ancestry(each)]
