@@ -38,7 +38,7 @@ Of the 81, 43 are fixed, 10 now end in an overturned verdict, 10 are narrowed, 1
 | K30 | A submodule's old commit is gone | Assumption | |
 | K31 | `kill 0` in a namespace | Fixed | See [signals](signals.md). |
 | K32 | A job notices its tracer | Fixed | There is none. See [signals](signals.md). |
-| K33 | A flapping service or a bad flake | Overturned | If one build in five flakes, about half of such verdicts stand. See [overturned-verdicts](overturned-verdicts.md). |
+| K33 | A flapping service or a bad flake | Overturned | If three builds in ten flake, about a third of such verdicts stand. See [overturned-verdicts](overturned-verdicts.md). |
 | K34 | Links between the home and the checkout | Open | It is wider than it was, since a listed folder is now a mount too. One mount was tried and lost, and nothing is left to try. See [sealed-jobs](sealed-jobs.md#one-mount-for-the-home-and-the-checkout). |
 | K35 | A silent want of disk | Overturned | See [overturned-verdicts](overturned-verdicts.md). |
 | K36 | A new host of content is down | Overturned | The test is of a host that answers 404. See [overturned-verdicts](overturned-verdicts.md). |

@@ -96,7 +96,9 @@ That last case was no bad luck. The service had a period of half a run, and was 
 So nearly all began in the good spell, and the tree, which got to the service ten minutes later, failed 24 times in 24. Two controls in three passed, which is just what the restart allows.
 
 No count of results is worth much while the results choose the moments. So once two of a pending proof's controls have failed alike, the two trees take turns at uneven times that wait for no result. Each then fails about as often as the service is down.
-RESULTS
+
+`python -m experiments.flapping_in_step 0 1800` draws only such services, never lets them recover, and plays 26 hours. Before, 14 of its 1,800 good suspects had their verdicts confirmed, and now none has. It took 4% more builds.
+Nothing lands in that model after the verdict, so 662 then stayed pending, where 654 had lapsed after a day. That is the price of [the next section](#failing-controls-and-the-day).
 
 The six earlier remedies stay, and each now has a story and a mutation. Showing that one is no longer needed takes tens of thousands of seeds. A proof that comes first still times its rounds by results, since the queue waits for it, and so does a pending one until its second failed control.
 

@@ -1,4 +1,4 @@
-"""What keeps a service that comes and goes from proving a good change broken. See journal/verdict-first.md."""
+"""What keeps a flapping service from proving a good change broken. See journal/verdict-first.md."""
 
 from tests.stories.timed import RUN, SHARDS, TimedStory
 from tollgate.core import records as r
