@@ -7,6 +7,7 @@ from tollgate.audit.findings import Findings
 from tollgate.audit.git_checks import GitChecks
 from tollgate.audit.history import History
 from tollgate.audit.record_checks import replay
+from tollgate.audit.sides import check_sides
 from tollgate.audit.witness_checks import check_clients, check_workers
 
 
@@ -25,4 +26,5 @@ def audit(evidence: Evidence) -> tuple[History, Findings]:
     check_workers(evidence.ran, evidence.gate, history, findings)
     check_ci(evidence.events, history, findings)
     check_caps(evidence.events, history, findings)
+    check_sides(evidence.events, evidence.ran, evidence.gate, findings)
     return history, findings

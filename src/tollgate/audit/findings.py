@@ -46,6 +46,7 @@ CHECKS = {
     "shards": 4,
     "ran": 4,
     "one-build": 4,
+    "tries": 4,
     "intent": 5,
     "epoch": 5,
     "paused": 5,

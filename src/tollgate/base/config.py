@@ -333,6 +333,22 @@ class Queue(Section, frozen=True, kw_only=True):
             raise ValueError("window_ceiling is below window_floor or window_start")
 
 
+class Tries(Section, frozen=True, kw_only=True):
+    """Builds of commits that nobody has reviewed."""
+
+    # Lets an approver test a commit before its review. Unset: on with workers, and off under [ci], where the
+    # gate can't seal a build. Turn it on there if its branches get no secrets. See journal/side-builds.md.
+    enabled: bool | None = None
+    # How many one person or token may have under way.
+    per_person: Annotated[int, Meta(ge=1, le=500)] = 3
+    # What tries get all the same: secret variables, paths that the workers list, and the machine's ports.
+    secrets: tuple[
+        Annotated[str, form(r"^[A-Za-z_][A-Za-z0-9_]*\Z", "a variable's name, not its value")], ...
+    ] = ()
+    show: tuple[Annotated[str, form(r"^/[^\x00]+\Z", "a whole path from /")], ...] = ()
+    ports: tuple[Annotated[int, Meta(ge=1, le=65535)], ...] = ()
+
+
 class Cluster(Section, frozen=True, kw_only=True):
     """Every long-lived process by name, with the address at which the others reach it."""
 
@@ -457,6 +473,7 @@ class OtherGate(Section, frozen=True, kw_only=True):
     checkout: Checkout | None = None
     queue: Queue | None = None
     classes: tuple[ChangeClass, ...] = ()
+    tries: Tries | None = None
     gitea: Gitea | None = None
     github: GitHub | None = None
     # Its repository is on no forge, so the `approver` token may queue any commit.
@@ -514,6 +531,7 @@ class Config(Section, frozen=True, kw_only=True):
     ci: Ci | None = None
     checkout: Checkout = Checkout()
     queue: Queue = Queue()
+    tries: Tries = Tries()
     cluster: Cluster = field(default_factory=Cluster)
     security: Security = Security()
     retention: Retention = Retention()
@@ -612,6 +630,10 @@ class Config(Section, frozen=True, kw_only=True):
         if gate.jobs or gate.ci or gate.jobs_file:
             tables |= {"jobs": (), "ci": None}
             given["jobs_file"] = gate.jobs_file
+            # To turn tries on for workers says nothing of a CI, nor for one CI of another.
+            tables["tries"] = (
+                Tries(enabled=False if self.tries.enabled is False else None) if gate.ci else self.tries
+            )
         elif self.ci:
             tables["ci"] = self._part_of(self.ci, gate)
         forge = None if gate.gitea or gate.github else self._forge_of(gate)
@@ -718,6 +740,10 @@ class Config(Section, frozen=True, kw_only=True):
         return None
 
     def _check_ci(self, ci: Ci) -> None:
+        if self.tries.secrets or self.tries.show or self.tries.ports:
+            raise ValueError(
+                "under [ci], the CI decides what a try gets: delete tries.secrets, show and ports"
+            )
         if self.jobs:
             raise ValueError("[ci] takes the place of [[jobs]]: keep one of them")
         if self.repo.jobs_file:
@@ -726,6 +752,14 @@ class Config(Section, frozen=True, kw_only=True):
             raise ValueError("ci.account is a login on the forge, so it needs [gitea] or [github]")
         if (self.queue.min_workers or 0) > ci.max_builds:
             raise ValueError("queue.min_workers is above ci.max_builds, so nothing could merge: remove it")
+
+    @property
+    def why_no_tries(self) -> str | None:
+        if self.tries.enabled is False:
+            return "this gate's operator has turned tries off"
+        if self.ci and not self.tries.enabled:
+            return "under [ci], tries are off until the gate's operator sets `enabled = true` under [tries]"
+        return None
 
     @property
     def forge(self) -> ForgeSettings | None:

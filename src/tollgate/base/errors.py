@@ -31,6 +31,12 @@ class Conflict(TollgateError):
     status = 409
 
 
+class TooMany(TollgateError):
+    """The caller has as much under way as it may. Only its own doing changes that."""
+
+    status = 429
+
+
 class Unavailable(TollgateError):
     """No safe answer can be given now. The same request may be sent again."""
 

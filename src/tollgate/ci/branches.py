@@ -16,6 +16,9 @@ from tollgate.forge.ci_reports import CI_BRANCHES
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin, PushRefused
 
+# In the place of a kind, so that a CI can keep its secrets from these branches.
+TRY = "try"
+
 
 class Branch(NamedTuple):
     name: str
@@ -26,7 +29,7 @@ class Branch(NamedTuple):
         return self.name.rpartition("/")[2].partition("-")[0]
 
 
-def _name(kind: BuildKind, gate_branch: str, build: int | str) -> str:
+def _name(kind: str, gate_branch: str, build: int | str) -> str:
     return f"{CI_BRANCHES}{kind}/{gate_branch}/{build}-{secrets.token_hex(6)}"
 
 
@@ -53,7 +56,8 @@ class Branches:
         A control's second run is named as a change's build is.
         """
         build = ready.build
-        branch = _name("chain" if build.ci else build.job_kind, self._mirror.repo.branch, build.id)
+        kind = TRY if build.is_aside else "chain" if build.ci else build.job_kind
+        branch = _name(kind, self._mirror.repo.branch, build.id)
         message = f"Tollgate build {build.id}\n\nNonce: {branch.rpartition('-')[2]}\n"
         commit = self._mirror.objects.write_commit(ready.tree, [ready.parent], message)
         return CiRun(commit, branch, tuple(map(Check, self._ci.checks)))
@@ -66,7 +70,7 @@ class Branches:
     async def on_origin(self) -> dict[str, str]:
         """With their commits. Those of another gate, of a person, or of a running `check` are left out."""
         found = await self._mirror.peek_branches(CI_BRANCHES.rstrip("/"))
-        samples = [_name(kind, self._mirror.repo.branch, 0) for kind in get_args(BuildKind)]
+        samples = [_name(kind, self._mirror.repo.branch, 0) for kind in (*get_args(BuildKind), TRY)]
         for name in found:
             if any(each.startswith(f"{name}/") for each in samples):
                 raise Unavailable(f"git allows no branch under the branch {name}: rename or delete that")

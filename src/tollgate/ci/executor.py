@@ -26,6 +26,7 @@ from tollgate.ci.late_reports import RECENT_BUILDS, LateReports
 from tollgate.ci.preparer import Prepared, Preparer
 from tollgate.core.ci_runs import CI_MACHINE, DEFECTIVE, REFUSED, Check, CiRun
 from tollgate.core.model import Build
+from tollgate.core.sides.model import GAVE_WAY
 from tollgate.core.state import State
 from tollgate.core.verdicts import ci_losses
 from tollgate.forge.ci_checks import ForgeChecks
@@ -64,6 +65,7 @@ class CiExecutor:
     ) -> None:
         self._state, self._listener, self._mirror, self._holds_branch = state, listener, mirror, holds_branch
         self.live = ci.max_builds if origin.takes_pushes else 0
+        self.why_no_tries = None if self.live else DRY_RUN
         self._branches = Branches(ci, mirror, origin)
         self._follower = Follower(ci, listener, self._repeats)
         self.late, self.inbox = late, Inbox(ci, self._follower, late, listener)
@@ -110,12 +112,14 @@ class CiExecutor:
             if build.ci:
                 self.inbox.expect(build.ci.commit, build)
         for build in builds if self.live else ():
-            if build.ci and (tree := self._state.candidates[build.candidate].tree):
+            side = self._state.sides.with_run(build.id) if build.is_aside else None
+            if build.ci and (tree := (side or self._state.candidates[build.candidate]).tree):
+                self.inbox.expect(build.ci.commit, build)
                 self._follow(build, tree).is_adopted = True
                 self._note_last_try(build)
 
     def _note_last_try(self, build: Build) -> None:
-        if ci_losses.may_be_last_try(self._state, build):
+        if not build.is_aside and ci_losses.may_be_last_try(self._state, build):
             self._last_tries.add(build.id)
 
     def _follow(self, build: Build, tree: str) -> Followed:
@@ -198,6 +202,7 @@ class CiExecutor:
             try:
                 if self._listener.now() >= self._sweep_at:
                     await self._sweep()
+                self._stop_tries_in_the_way()
                 if self._branches.unwanted or self._to_repeat or (self._queued and self._room > 0):
                     await self._push()
                     self._woken.set()
@@ -207,6 +212,15 @@ class CiExecutor:
                 self._trouble = f"can't push builds to the CI: {error}"
                 self._sweep_at, self._sweep_seconds = 0.0, FIRST_SWEEP_SECONDS
                 await asyncio.sleep(RETRY_SECONDS)
+
+    def _stop_tries_in_the_way(self) -> None:
+        """The newest go first. A build that has ended gives its room up in a moment."""
+        builds = [each.build for each in self._follower.builds.values()]
+        if tries := [each for each in builds if each.is_aside and each.live]:
+            waiting = sum(not each.build.is_aside for each in self._queued.values())
+            lacking = waiting and waiting - self._room - sum(not each.live for each in builds)
+            for build in tries[::-1][: max(0, lacking)]:
+                self._listener.build_lost(build.id, GAVE_WAY, None)
 
     async def _sweep(self) -> None:
         on_origin = await self._branches.on_origin()
@@ -254,7 +268,8 @@ class CiExecutor:
         id, name = followed.build.id, followed.run.checks[0].name
         self._listener.check_reported(id, Check(name, "error", said=REFUSED))
         self._listener.build_lost(id, why, None)
-        self._follower.count_loss()
+        if not followed.build.is_aside:
+            self._follower.count_loss()
         # Someone's branch may be in the way.
         self._sweep_at = 0.0
 

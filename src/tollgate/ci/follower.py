@@ -172,6 +172,8 @@ class Follower:
                 excerpt="" if run.has_passed else wording.summary(run)[-MOST_EXCERPT_CHARACTERS:],
             )
             self._listener.shard_ended(build.id, result)
+            if build.is_aside:
+                return
             self._losses_in_a_row, self.rest_until = 0, 0.0
             # A cancel may come too late for a run that is near its end.
             halfway = (followed.pushed_at + self._listener.now()) / 2
@@ -227,6 +229,9 @@ class Follower:
     def _lose(self, followed: Followed, strays: list[str]) -> None:
         why = wording.why_lost(self._ci, followed.run, followed.hang_seconds)
         why = "; ".join(filter(None, [why, *strays, followed.stray]))
+        if followed.build.is_aside:
+            self._listener.build_lost(followed.build.id, why, None)
+            return
         if self.crowding.excuses_loss(
             followed.tree, was_crowded=followed.is_crowded, has_hung=followed.run.has_hung
         ):

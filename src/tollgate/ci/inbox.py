@@ -26,7 +26,9 @@ class Inbox:
 
     def expect(self, commit: str, build: Build) -> None:
         _remember(self._builds, commit, build.id, REMEMBERED_BUILDS)
-        self._late.expect(build)
+        # Nothing rests on a try's pass, so no later report on it may pause the gate.
+        if not build.is_aside:
+            self._late.expect(build)
 
     def trial(self, commit: str) -> CiRun:
         """For `tollgate check`: what was reported on a commit of its own since the first call."""

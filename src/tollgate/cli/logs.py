@@ -1,13 +1,14 @@
 """`tollgate logs`: what a change's jobs printed."""
 
 import asyncio
-from collections.abc import AsyncIterator
+import contextlib
+from collections.abc import AsyncIterator, Iterator
 from typing import Any, NamedTuple
 
 import click
 
-from tollgate.api.client import Client
-from tollgate.base.errors import TollgateError
+from tollgate.api.client import ApiError, Client
+from tollgate.base.errors import NotFound, TollgateError
 from tollgate.cli.connection import POLL_SECONDS, Gate, gate_command
 from tollgate.cli.output import harmless, print_json, say
 from tollgate.cli.wording import has_failed, standing
@@ -28,8 +29,11 @@ class Piece(NamedTuple):
     "--shard", type=click.IntRange(min=0), help="Only this shard.  [default: those that failed, else all]"
 )
 @click.option("--build", "of_build", is_flag=True, help="ID is a build's, as `show` lists them.")
+@click.option("--try", "of_try", is_flag=True, help="ID is a try's.")
 @gate_command
-async def logs(gate: Gate, number: int, follow: bool, shard: int | None, of_build: bool) -> None:
+async def logs(
+    gate: Gate, number: int, follow: bool, shard: int | None, of_build: bool, of_try: bool
+) -> None:
     """Print the job output of change ID: from its deciding build, or else from its latest.
 
     With --json it prints one object, or with --follow one for each piece of output.
@@ -37,6 +41,8 @@ async def logs(gate: Gate, number: int, follow: bool, shard: int | None, of_buil
     async with gate.client(patience=60 if follow else 10) as client:
         if of_build:
             pieces = _of_build(client, await client.get(f"/v1/builds/{number}"), shard, follow)
+        elif of_try:
+            pieces = _of_try(client, number, shard, follow)
         else:
             pieces = _of_change(client, number, shard, follow)
         if not gate.as_json:
@@ -78,6 +84,32 @@ async def _of_change(client: Client, change: int, shard: int | None, follow: boo
         say(f"No job ran for this. {standing(view)}", err=True)
     elif follow:
         say(standing(view), err=True)
+
+
+async def _of_try(client: Client, id: int, shard: int | None, follow: bool) -> AsyncIterator[Piece]:
+    shown = None
+    while True:
+        view = await client.get(f"/v1/tries/{id}")
+        if (build := view["build"]) and build["shards"] and build["id"] != shown:
+            shown = build["id"]
+            # A run that gives way is forgotten.
+            with _unless_forgotten():
+                async for piece in _of_build(client, build, shard, follow):
+                    yield piece
+        if not follow or view["state"] not in ("waiting", "running"):
+            break
+        await asyncio.sleep(POLL_SECONDS)
+    if follow or not shown:
+        say(f"Try {id}: {view['summary']}", err=True)
+
+
+@contextlib.contextmanager
+def _unless_forgotten() -> Iterator[None]:
+    try:
+        yield
+    except ApiError as error:
+        if error.status != NotFound.status:
+            raise
 
 
 def _last_failed(story: dict[str, Any], shard: int | None) -> Build | None:

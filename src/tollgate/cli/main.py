@@ -3,6 +3,7 @@
 import gc
 import importlib
 import io
+import keyword
 import sys
 from typing import Any
 
@@ -20,6 +21,8 @@ SECTIONS = {
     "Merge changes": {
         "login": ("login", "Sign in through your browser."),
         "logout": ("login", "Delete that sign-in."),
+        "try": ("tries", "Build a commit on main, before its review."),
+        "tries": ("tries", "List tries, or show or cancel one."),
         "approve": ("changes", "Queue a commit for main."),
         "withdraw": ("changes", "Take an approval back."),
         "retry": ("changes", "Approve ended changes again."),
@@ -75,7 +78,9 @@ class LazyGroup(click.Group):
         module = importlib.import_module(f"tollgate.cli.{MODULES[cmd_name]}")
         gc.freeze()
         gc.enable()
-        command: click.Command = getattr(module, cmd_name.replace("-", "_"))
+        command: click.Command = getattr(
+            module, cmd_name.replace("-", "_") + "_" * keyword.iskeyword(cmd_name)
+        )
         return command
 
     def resolve_command(self, ctx: click.Context, args: list[str]) -> Any:

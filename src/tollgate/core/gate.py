@@ -131,7 +131,7 @@ class Gate:
         self._adopt_builds()
         self._partners = PartnerSearch(self._ledger, self.planner)
         self._rebuilds = Rebuilds(config, self._ledger)
-        self.sides = Sides(self._ledger)
+        self.sides = Sides(config, self._ledger)
         self._advisor = Advisor(state, self.sides)
         # The real one is made at the first step, where it may raise.
         self.policy: Policy = Idle(self._followed_jobs, state, state.memories.get(config.queue.policy, {}))

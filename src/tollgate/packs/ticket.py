@@ -33,6 +33,8 @@ class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
     aliases: tuple[str, ...] = ()
     # The worker gives the job a base against which every file shows, made from `base`.
     every_file: bool = False
+    # No leader has `stream`, which only names the packs of this tree.
+    is_alone: bool = False
 
     @property
     def bases(self) -> tuple[str, ...]:

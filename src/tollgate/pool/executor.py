@@ -39,6 +39,10 @@ class Executor(Protocol):
     @property
     def knows_all_machines(self) -> bool: ...
 
+    @property
+    def why_no_tries(self) -> str | None:
+        """If it could run none, however idle it were."""
+
     def adopt(self, builds: Iterable[Build]) -> None:
         """Call before `run`, with every waiting and running build. Whatever else runs is stopped."""
 

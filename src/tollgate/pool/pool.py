@@ -104,6 +104,13 @@ class Pool:
                 notices.append(f"so are {len(found) - MOST_NAMED} more: see `tollgate machines`")
         return notices
 
+    @property
+    def why_no_tries(self) -> str | None:
+        unfit = self._roster.without_seal
+        if not unfit or len(unfit) < len(self._roster.workers):
+            return None
+        return f"a try must be sealed, and no worker can seal one: {next(iter(unfit)).report.why_unsealed}"
+
     def summary(self) -> list[MachineSummary]:
         return self._roster.summary()
 

@@ -1,15 +1,18 @@
 """Words the orders of side builds. Each brings its own jobs, and gets nothing that others have learnt."""
 
-from msgspec.structs import replace
+from collections.abc import Sequence
+
+from msgspec.structs import asdict, replace
 
 from tollgate.base.config import Config, Job
+from tollgate.base.confinement import Confinement
 from tollgate.base.gates import Tenant, aliases_of
 from tollgate.core.effects import Dispatch
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.orders import ticket_for
 from tollgate.pool.placement import Request
 from tollgate.pool.sharing import Labels
-from tollgate.protocol.messages import Held, Start
+from tollgate.protocol.messages import Held, Start, StartTry
 
 
 def _shards(dispatch: Dispatch) -> list[tuple[Job, int]]:
@@ -27,7 +30,7 @@ def side_request(dispatch: Dispatch, ticket: Ticket) -> Request:
 def side_start(config: Config, epoch: int, request: Request, shard: int, offer: int) -> Start:
     dispatch = request.dispatch
     job, job_shard = _shards(dispatch)[shard]
-    return Start(
+    start = Start(
         held=Held(
             build=dispatch.build,
             shard=shard,
@@ -47,4 +50,21 @@ def side_start(config: Config, epoch: int, request: Request, shard: int, offer: 
         prepare_seconds=config.cluster.prepare_seconds,
         log_bytes=config.retention.log_bytes_per_shard,
         tenant=config.tenant or Tenant(),
+    )
+    if not (dispatch.aside and dispatch.aside.is_try):
+        return start
+    sealed = replace(start, job=replace(job, sealed=True))
+    return StartTry(**asdict(sealed), confinement=_confinement(config, dispatch.aside.jobs, job))
+
+
+def _confinement(config: Config, jobs: Sequence[Job], job: Job) -> Confinement:
+    """Every job of a gate gets the secrets that any of them lists, so all of those are withheld."""
+    tries, tenant = config.tries, config.tenant or Tenant()
+    listed = {name for each in (*config.jobs, *jobs) for name in each.secrets}
+    return Confinement(
+        secrets=tries.secrets,
+        show=tries.show,
+        ports=tries.ports,
+        listed=tuple(sorted({*listed, *tenant.secrets})),
+        is_command_public=all(each.command != job.command for each in config.jobs),
     )

@@ -14,6 +14,7 @@ All of them speak one protocol, which `version.py` names.
 from msgspec import Raw, Struct
 
 from tollgate.base.config import Job, Name
+from tollgate.base.confinement import Confinement
 from tollgate.base.gates import DEFAULT_GATE, Tenant
 from tollgate.core.model import Focus, Symptom
 from tollgate.core.outcomes import ShardOutcome
@@ -140,6 +141,12 @@ class Start(Message, frozen=True, kw_only=True):
         return f"{self.held.run}-{round(self.ticket.planned_at * 1e6):x}"
 
 
+class StartTry(Start, frozen=True, kw_only=True):
+    """It has a tag of its own, so a worker that knows no tries can't take it for a `Start`."""
+
+    confinement: Confinement
+
+
 class Stop(Message, frozen=True, kw_only=True):
     """Cancels a shard that is running, and acknowledges one that has ended."""
 
@@ -163,7 +170,7 @@ class Greet(Message, frozen=True, kw_only=True):
     gate: str = DEFAULT_GATE
 
 
-Order = Start | Stop | Limit | Greet
+Order = Start | StartTry | Stop | Limit | Greet
 
 
 class Need(Message, frozen=True, kw_only=True):

@@ -11,7 +11,7 @@ from tollgate.core.outcomes import Fault, Lost, Passed
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.faults import MachineFault, ServerFault, TreeFault
 from tollgate.protocol.connection import describe
-from tollgate.protocol.messages import Greet, Held, Limit, Order, Report, Start
+from tollgate.protocol.messages import Greet, Held, Limit, Order, Report, Start, StartTry
 from tollgate.worker.link.tether import Tether
 from tollgate.worker.quarters import Quarters
 from tollgate.worker.run_log import RunLog
@@ -105,6 +105,8 @@ class Node:
                 self._held, self._stopped = order.held, False
                 self._runs_alone = order.runs_alone(can_seal=self._host.sandbox.why_unsealed is None)
                 host, workspace = self._quarters.enter(order.held.gate, order.tenant)
+                if isinstance(order, StartTry):
+                    host, workspace = self._quarters.enter_for_try(host, order)
                 self._shard = Shard(order, host, workspace, self._name, self._tether, self._report_news)
                 self._work = asyncio.create_task(self._serve(self._shard, order.held.build))
                 self._work.add_done_callback(self._work_ended)

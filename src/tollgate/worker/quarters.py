@@ -1,6 +1,7 @@
 """Where a worker keeps the files of each gate that it serves. No job sees those of another gate.
 
 The default gate's are in the machine's folder. Each other gate has a folder of the same shape inside that.
+So have each gate's tries, which share no checkout, objects or tools' caches with any other build.
 """
 
 import contextlib
@@ -11,6 +12,7 @@ from pathlib import Path
 
 from tollgate.base.gates import DEFAULT_GATE, Tenant, gate_path
 from tollgate.packs.room import is_nearly_full
+from tollgate.protocol.messages import StartTry
 from tollgate.runtime.folders import make_folder
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.checkout.leftovers import clear, is_set_aside
@@ -21,11 +23,16 @@ from tollgate.worker.shard import Host
 
 CACHE, PACKS = "cache", "objects/pack/*.pack"
 GATES, REPOSITORIES = ".gates", ".repositories"
+OF_TRIES = "+tries"
 UNUSED_SECONDS = 7 * 86400
 
 
+def _is_of_tries(folder: Path) -> bool:
+    return folder.parent.name in (GATES, REPOSITORIES) and folder.name.endswith(OF_TRIES)
+
+
 class Quarters:
-    """One worker's. It keeps two checkouts at most: the default gate's, and that of the last other gate."""
+    """One worker's. It keeps three checkouts at most: the default gate's, one other gate's, and a try's."""
 
     def __init__(self, worker: str, host: Host) -> None:
         self._worker, self._host = worker, host
@@ -44,6 +51,15 @@ class Quarters:
             self._workspaces[folder] = self._workspace_in(folder)
         return replace(host, sandbox=host.sandboxes[gate, tenant]), self._workspaces[folder]
 
+    def enter_for_try(self, host: Host, order: StartTry) -> tuple[Host, Workspace]:
+        """`host` is what `enter` gave for its gate."""
+        name = order.tenant.id + OF_TRIES
+        self._folder = folder = host.dir / GATES / f"{order.held.gate}@{name}"
+        sandbox = host.sandbox.for_try(order.confinement, order.job, host.dir / REPOSITORIES / name)
+        if folder not in self._workspaces:
+            self._workspaces[folder] = self._workspace_in(folder)
+        return replace(host, sandbox=sandbox), self._workspaces[folder]
+
     def abandon(self, cell: str) -> None:
         self._host.cache.downloads.abandon(cell)
         for folder, cache in self._host.other_caches.items():
@@ -60,7 +76,7 @@ class Quarters:
         for folder in others:
             # Another worker may be deleting it.
             with contextlib.suppress(OSError):
-                if is_tight or machine not in (own, folder):
+                if is_tight or (machine not in (own, folder) and _is_of_tries(own) == _is_of_tries(folder)):
                     await self._erase_checkout(folder)
                 if is_tight and is_nearly_full(machine):
                     await self._workspace_in(folder).cache.give_up_room()
@@ -69,7 +85,9 @@ class Quarters:
                     await to_the_end(partial(clear, folder.parent, [folder]))
 
     def _other_folders(self) -> set[Path]:
-        return {self._host.dir, *self._host.dir.glob(f"{GATES}/*@*")} - {self._folder}
+        """A try makes room only at the cost of other tries."""
+        others = {self._host.dir, *self._host.dir.glob(f"{GATES}/*@*")} - {self._folder}
+        return {*filter(_is_of_tries, others)} if _is_of_tries(self._folder) else others
 
     async def _evict_others(self) -> bool:
         had_files = await to_the_end(self._evict_home_caches)
@@ -86,6 +104,7 @@ class Quarters:
         """Returns whether another repository had any. Those of a running job stay."""
         others = set((self._host.dir / REPOSITORIES).glob("[!.]*")) - {self._home_caches}
         others = {folder for folder in others if not is_set_aside(folder)}
+        others = {*filter(_is_of_tries, others)} if _is_of_tries(self._folder) else others
         for folder in others:
             with contextlib.suppress(OSError), holding_caches(folder, alone=True):
                 clear(folder.parent, [folder])

@@ -68,6 +68,9 @@ class Disturbed(Exception):
 class Runner(ABC):
     """Made anew for each shard. `workspace` is its worker's own, and is kept from one shard to the next."""
 
+    # Whether it runs nothing of the tree outside `sandbox`, which is what confines a try.
+    confines_tries = False
+
     def __init__(self, assignment: Assignment, workspace: Workspace, sandbox: Sandbox) -> None:
         self.assignment = assignment
         self.workspace = workspace

@@ -21,7 +21,7 @@ from tollgate.packs.faults import CheckoutFailed, FetchFailed, MachineFault, Ser
 from tollgate.packs.room import free_bytes
 from tollgate.packs.ticket import Fetch, Supply
 from tollgate.protocol.connection import jittered
-from tollgate.protocol.messages import LOG_PATH, PREPARING_SECONDS, Start
+from tollgate.protocol.messages import LOG_PATH, PREPARING_SECONDS, Start, StartTry
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.cache import ObjectCache
@@ -105,9 +105,23 @@ class Shard:
         """An exception means that the shard has no result. `packs/faults.py` says whose fault each is."""
         try:
             self._runner = self._make_runner()
+            if isinstance(self._order, StartTry):
+                self._require_seal(self._runner)
             return await self._run(self._runner)
         finally:
             self._stop_waiting()
+
+    def _require_seal(self, runner: Runner) -> None:
+        """The leader sends a try only where it can be sealed, but nothing rests on that."""
+        job, sandbox = self._order.job, self._host.sandbox
+        if not (runner.confines_tries and job.asks_for_seal and sandbox.confined):
+            raise MachineFault(f"the runner {job.runner} can't seal job {job.name} for a try")
+        if sandbox.why_unsealed:
+            raise MachineFault(f"a try must be sealed, and here it can't be: {sandbox.why_unsealed}")
+        if why := sandbox.confined.refusal:
+            raise MachineFault(why)
+        for note in sandbox.confined.notes(sandbox.others_environment()):
+            self.log.write(f"[tollgate: {note}]\n".encode(errors="replace"))
 
     @property
     def was_signalled(self) -> bool:
@@ -123,6 +137,8 @@ class Shard:
         facts = {"build": held.build, "shard": held.shard, "tree": held.tree, "attempt": self._order.attempt}
         if held.gate != DEFAULT_GATE:
             facts["gate"] = held.gate
+        if self._host.sandbox.confined:
+            facts["is_try"] = True
         self._history.note("start", **facts)
         logged = "error"
         runner.report_failure, runner.report_long_test = self._note_symptom, self._note_long_test

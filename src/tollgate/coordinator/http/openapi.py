@@ -64,7 +64,7 @@ def openapi() -> dict[str, Any]:
                 **content[Error],
             },
         }
-        if route.name in ("approve", "revert"):
+        if route.name in ("approve", "revert", "ask_for_try"):
             responses["201"] = {"description": "Acknowledged.", **content[route.reply]}
         if route.name in ("approve", "retry"):
             held = "Its class has no place for it. Send the same request again after `Retry-After`."

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 
 from tollgate.api import schemas as views
 from tollgate.api.quarantine import QuarantineRequest, QuarantineView, TestName
+from tollgate.api.tries import TryPage, TryRequest, TryView
 from tollgate.coordinator.service.gate_service import GateService
 from tollgate.coordinator.service.overview import Overview, overview
 from tollgate.core.ci_runs import CiRun
@@ -193,6 +194,34 @@ async def promote(service: GateService, path: Id, body: views.PromoteRequest, by
 async def waive(service: GateService, path: Id, body: views.WaiveRequest, by: Caller) -> object:
     """Let an edit of the jobs file land on its own jobs alone. If it has failed, retry it afterwards."""
     return await service.commands.waive(path.id, body.reason, by)
+
+
+@route("POST /v1/tries", APPROVE, TryView)
+async def ask_for_try(service: GateService, _: Parameters, body: TryRequest, by: Caller) -> object:
+    """Build a commit on today's main, on spare workers. It decides nothing. 200 is for a key seen before.
+
+    409 if tries are off, or main has the commit. 429 if the caller has too many under way.
+    """
+    view, created = await service.tries.ask(body, by.name)
+    return Created(view) if created else view
+
+
+@route("GET /v1/tries", READ, TryPage)
+async def list_tries(service: GateService, top: Top, _: None) -> object:
+    """The latest tries, newest first."""
+    return await service.tries.page(top.limit)
+
+
+@route("GET /v1/tries/{id}", READ, TryView)
+async def get_try(service: GateService, path: Id, _: None) -> object:
+    """One try. Its logs are those of its `build`."""
+    return await service.tries.one(path.id)
+
+
+@route("DELETE /v1/tries/{id}", APPROVE, TryView)
+async def cancel_try(service: GateService, path: Id, _: None, by: Caller) -> object:
+    """Cancel a try of your own, or as an admin any. 409 if it has its result."""
+    return await service.tries.cancel(path.id, by)
 
 
 @route("GET /v1/builds/{id}", READ, views.BuildView)

@@ -51,6 +51,7 @@ from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.quarantine import Quarantines
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.returns import Returns
+from tollgate.coordinator.service.tries import Tries
 from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.status.classes import describe_classes
 from tollgate.coordinator.status.forecast import Forecast
@@ -295,9 +296,9 @@ class Leader:
             commands.require_orders,
             bool(config.ci),
         )
-        return GateService(
-            approvals, commands, queries, quarantine, pool.inbox if isinstance(pool, CiExecutor) else None
-        )
+        tries = Tries(config, engine, guard, context.mirror, pool, self._require_main)
+        inbox = pool.inbox if isinstance(pool, CiExecutor) else None
+        return GateService(approvals, commands, queries, quarantine, inbox, tries)
 
     def _make_bridge(self, context: CoordinatorContext, term: Term) -> Bridge:
         config, tokens = context.config, context.tokens

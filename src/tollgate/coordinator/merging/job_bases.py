@@ -59,7 +59,7 @@ class JobBases:
         self._generation, self._made = self._mirror.generation, {}
 
     async def diff_of(self, build: Build, tree: str) -> Diff:
-        if not self._state.selects_tests or build.may_select:
+        if not self._state.selects_tests or build.may_select or build.is_aside:
             return Diff((build.base,))
         if self._generation != self._mirror.generation:
             self.forget()

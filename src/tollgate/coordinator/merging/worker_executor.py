@@ -31,6 +31,12 @@ class WorkerExecutor(Pool):
 
     async def start(self, builds: Sequence[ReadyBuild], steps: Sequence[tuple[str, str]]) -> None:
         """All are packed at once, so that like trees are stored as deltas."""
+        for dispatch, build, *_ in (each for each in builds if each.build.purpose == "try"):
+            facts = dispatch.tree, build.base, f"0-{build.id}", build.planned_at
+            if build.live:
+                self.dispatch(dispatch, self._publisher.lone_ticket(self._require_main(), *facts))
+        if not (builds := [each for each in builds if each.build.purpose != "try"]):
+            return
         wanted = [(each.dispatch.tree, *each.bases) for each in builds]
         await self._publisher.publish(self._require_main(), steps, wanted)
         for dispatch, build, bases, every_file in builds:

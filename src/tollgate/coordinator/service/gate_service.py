@@ -8,6 +8,7 @@ from tollgate.coordinator.service.approvals import Approvals
 from tollgate.coordinator.service.commands import Commands
 from tollgate.coordinator.service.quarantine import Quarantines
 from tollgate.coordinator.service.queries import Queries
+from tollgate.coordinator.service.tries import Tries
 
 
 class GateService(NamedTuple):
@@ -16,6 +17,7 @@ class GateService(NamedTuple):
     queries: Queries
     quarantine: Quarantines
     inbox: Inbox | None
+    tries: Tries
 
     def require_inbox(self) -> Inbox:
         if not self.inbox:

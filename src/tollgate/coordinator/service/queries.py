@@ -27,6 +27,7 @@ from tollgate.coordinator.history.search import QueueText, Search
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.views import Views
+from tollgate.coordinator.status.sides import run_view
 from tollgate.coordinator.storage.archive import Archive, BuildRow
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change
@@ -191,11 +192,14 @@ class Queries:
 
     async def build(self, id: int) -> BuildView:
         async with self._guard.confirmed():
+            if (side := self._engine.state.sides.with_run(id)) and (view := run_view(self._config, side)):
+                return view
             return self._views.build(await self._build(id))
 
     async def log(self, id: int, shard: int, offset: int) -> LogChunk:
         async with self._guard.confirmed():
-            build = (await self._build(id)).build
+            side = self._engine.state.sides.with_run(id)
+            build = side.run if side and side.run else (await self._build(id)).build
             if shard not in build.shard_numbers:
                 has = ", ".join(map(str, build.only)) or f"0 to {build.shards - 1}"
                 raise NotFound(f"build {id} has shards {has}")

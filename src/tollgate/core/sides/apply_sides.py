@@ -38,6 +38,7 @@ def apply_side(state: State, record: r.SideRecord) -> None:
             run.ci = run.ci and run.ci.after(record.check)
         case r.SideSymptomSeen():
             _run(side).symptoms.append(record.symptom)
+            _run(side).named_at.setdefault(record.symptom.test or "", state.index)
         case r.SideShardEnded():
             results = _run(side).results
             has_room = sum(bool(each.excerpt) for each in results) < KEPT_EXCERPTS

@@ -77,6 +77,11 @@ class SideTable(Struct, omit_defaults=True):
     def get(self, id: int) -> Side | None:
         return self.live.get(id) or self.ended.get(id)
 
+    def with_run(self, run: int) -> Side | None:
+        if run in self.of_run:
+            return self.live[self.of_run[run]]
+        return next((each for each in self.ended.values() if each.run and each.run.id == run), None)
+
     def having(self, purpose: SidePurpose) -> list[Side]:
         """Newest first."""
         found = (each for table in (self.live, self.ended) for each in table.values())

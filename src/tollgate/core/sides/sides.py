@@ -11,7 +11,7 @@ import math
 from collections.abc import Sequence
 from typing import get_args
 
-from tollgate.base.config import Job
+from tollgate.base.config import Config, Job
 from tollgate.base.wording import duration
 from tollgate.core import records as r
 from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
@@ -43,18 +43,22 @@ LONGEST_WAIT_SECONDS = 24 * 3600.0
 class Sides:
     """Any report may be late or repeated. Those about a run take its id, as the executor knows it."""
 
-    def __init__(self, ledger: Ledger) -> None:
+    def __init__(self, config: Config, ledger: Ledger) -> None:
         self._ledger, self._state, self._table = ledger, ledger.state, ledger.state.sides
         # Those that need a run, in turn, and those that are being merged or wait for workers.
         self._due: dict[SidePurpose, dict[int, None]] = {each: {} for each in get_args(SidePurpose)}
         self._ready: dict[SidePurpose, set[int]] = {each: set() for each in get_args(SidePurpose)}
         self._looked_at = -math.inf
         for side in [*self._table.live.values()]:
-            if not side.run:
+            if side.purpose == "try" and (why := config.why_no_tries):
+                self._end(side, "cancelled", note=why)
+            elif not side.run:
                 self._due[side.purpose][side.id] = None
             elif side.state == "waiting":
                 # Workers begin before their seats are on record, and no run may start twice.
                 self._interrupt(side, "the leader changed before it started")
+            elif bool(side.run.ci) != bool(config.ci):
+                self._interrupt(side, "the gate has moved between workers and a CI")
             else:
                 self._settle(side)
 

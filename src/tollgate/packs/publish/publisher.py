@@ -136,6 +136,12 @@ class Publisher:
         ticket = Ticket(tree, stream.root, stream.name, length, base, branch, at, self._checkout, (*parcels,))
         return replace(ticket, true_base=true_base[0]) if true_base else ticket
 
+    def lone_ticket(self, main: Main, tree: str, base: str, name: str, planned_at: float) -> Ticket:
+        """For a try. Its tree is fetched by itself, so no stream takes it to the machines of other builds."""
+        root = stream.root if (stream := self._growing_stream()) else main.tree
+        ticket = Ticket(tree, root, name, 1, base, self._mirror.repo.branch, planned_at, self._checkout)
+        return replace(ticket, kind="try", is_alone=True)
+
     async def handle(self, request: web.Request) -> web.StreamResponse:
         """Serves `/internal/packs/{tail:.*}` to cells."""
         self._tokens.require(request.headers.get("Authorization"), "cluster")

@@ -59,7 +59,7 @@ class ObjectCache(SharedRepository):
             return
         start = holdings.streams.setdefault(ticket.stream, 0)
         try:
-            if holdings.doubt_leader:
+            if holdings.doubt_leader or ticket.is_alone:
                 raise Damaged
             address = f"{url}/streams/{ticket.stream}?start={start}&need={ticket.length}"
             holdings.streams[ticket.stream] += await self.receive(address, ticket.stream)
@@ -69,7 +69,7 @@ class ObjectCache(SharedRepository):
             self._drop_old_streams(holdings)
 
     async def _fetch_alone(self, ticket: Ticket, url: str, holdings: CacheManifest, fresh: bool) -> None:
-        """The stream went with its leader, or is damaged. Any leader can serve the tree by itself."""
+        """The stream is gone or damaged, or there never was one. Any leader can serve the tree by itself."""
         for oid in (*ticket.bases, ticket.tree):
             if holdings.singles.get(oid) != ticket.stream:
                 await self.receive(f"{url}/trees/{oid}?have={ticket.root}", ticket.stream, fresh)

@@ -82,11 +82,17 @@ def holding_caches(folder: Path, *, alone: bool = False) -> Iterator[None]:
 
 
 class JobCaches:
-    """One job's. Those of another repository than the account's own are all kept in `own_store`."""
+    """One job's. Those of another repository than the account's own are all kept in `own_store`.
 
-    def __init__(self, homes: list[Path], user: str | None, own_store: Path | None) -> None:
-        self._homes, self._user, self._own_store = homes, user, own_store
-        self._store = own_store or account_store() / (user or "own")
+    A try shares none. It may read the machine's, and all that it writes goes to a loan in `tries_store`.
+    """
+
+    def __init__(
+        self, homes: list[Path], user: str | None, own_store: Path | None, tries_store: Path | None = None
+    ) -> None:
+        self._homes, self._user, self._own_store = homes, user, tries_store or own_store
+        self._is_foreign, self._is_try = own_store is not None, tries_store is not None
+        self._store = self._own_store or account_store() / (user or "own")
         self._loan: Path | None = None
 
     @contextlib.contextmanager
@@ -118,7 +124,7 @@ class JobCaches:
 
     def give(self, mounts: Mounts, environment: Mapping[str, str], *, whole_cache_folder: bool) -> None:
         """A job that is not sealed has all of ~/.cache, where it may keep a lock."""
-        home, is_foreign = self._homes[0], self._own_store is not None
+        home, is_foreign = self._homes[0], self._is_foreign
         if not home.is_dir():
             return
         if whole_cache_folder:
@@ -147,7 +153,9 @@ class JobCaches:
         self._share_cargos_locks(mounts, Path(environment.get("CARGO_HOME") or home / ".cargo"))
 
     def _share(self, mounts: Mounts, name: str, path: Path) -> None:
-        if self._may_write_machines(path):
+        if self._is_try and Path(os.path.realpath(path)) not in self._homes:
+            self._lend(mounts, name, path)
+        elif self._may_write_machines(path):
             mounts.keep(path, Access.WRITE)
         elif Path(os.path.realpath(path)) not in self._homes and (stand_in := self._made(self._store / name)):
             mounts.keep(path, Access.SWAPPED, stand_in, always=self._own_store is not None)
@@ -157,8 +165,8 @@ class JobCaches:
             return
         layer = self._loan / name
         if files := self._made(layer / "files"):
-            if os.path.isdir(path) and not self._own_store:  # noqa: PTH112
-                mounts.keep(path, Access.LAYERED, layer)
+            if os.path.isdir(path) and not self._is_foreign:  # noqa: PTH112
+                mounts.keep(path, Access.LAYERED, layer, always=self._is_try)
             else:
                 mounts.keep(path, Access.SWAPPED, files, always=self._own_store is not None)
 

@@ -68,6 +68,7 @@ class Mounts:
         self._never_shared: set[str] = set()
         self._sockets: set[str] = set()
         self._in_reach: set[str] = set()
+        self._cut_off: set[str] = set()
         self._frozen: set[str] = set()
         self._fixed_links: set[str] = set()
         self._fixed_folders: set[str] = set()
@@ -101,6 +102,10 @@ class Mounts:
     def connect(self, sockets: Iterable[Path]) -> None:
         """Keeps those that are not hidden in reach. A socket refuses whoever comes through a copy."""
         self._sockets.update(self._existing(sockets))
+
+    def disconnect(self, sockets: Iterable[Path]) -> None:
+        """Hides those that the job would otherwise reach."""
+        self._cut_off.update(self._existing(sockets))
 
     def fix_links(self, links: Iterable[Path]) -> None:
         """The job finds them, and can't point them elsewhere for good."""
@@ -235,6 +240,8 @@ class Mounts:
         for path in sockets:
             if self._access_to(path) in (Access.COPY, Access.FOREIGN, Access.SCRATCH, *ON_OWN_DISK):
                 access[path] = Access.WRITE
+        reached = [path for path in self._cut_off if self._access_to(path) in (Access.WRITE, Access.READ)]
+        access |= dict.fromkeys(reached, Access.HIDDEN)
         self._in_reach = {path for path in sockets if self._access_to(path) in (Access.WRITE, Access.READ)}
         self._drop_what_hides_nothing()
 

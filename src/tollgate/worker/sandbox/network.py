@@ -20,7 +20,7 @@ from tollgate.worker.sandbox.mounter import check, libc
 from tollgate.worker.sandbox.namespaces import join, owner_unless_ours
 from tollgate.worker.sandbox.outbound import Outbound, open_listener
 from tollgate.worker.sandbox.relay import Relay, is_sending, listen_as
-from tollgate.worker.sandbox.services import abstract_services, port_services
+from tollgate.worker.sandbox.services import Ports, abstract_services, port_services
 
 ANSWER_SECONDS = 60
 # A service that starts during a job is reached this much later at most.
@@ -35,15 +35,16 @@ CLONE_NEWIPC = 0x08000000
 class Network:
     """For the sandbox whose first process is `init`. The caller must always call `close`.
 
-    `account` has the ids of the job's user and group, if that is not the worker's account.
+    `account` has the ids of the job's user and group, if that is not the worker's account. A try has
+    `only_ports`: it reaches no other service of the machine, but for its name server.
     """
 
-    def __init__(self, init: int, account: tuple[int, int] | None = None) -> None:
+    def __init__(self, init: int, account: tuple[int, int] | None = None, only_ports: Ports = None) -> None:
         self._line, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             self._keeper = os.fork()
             if not self._keeper:
-                _keep_until_closed(theirs, init, account)
+                _keep_until_closed(theirs, init, account, only_ports)
 
     def why_not_ready(self) -> str | None:
         """Waits until it is ready, or has failed."""
@@ -68,7 +69,9 @@ class Network:
         return has_lasted
 
 
-def _keep_until_closed(line: socket.socket, init: int, account: tuple[int, int] | None) -> None:
+def _keep_until_closed(
+    line: socket.socket, init: int, account: tuple[int, int] | None, only_ports: Ports
+) -> None:
     """In a new process, which it ends."""
     try:
         os.setsid()
@@ -86,14 +89,14 @@ def _keep_until_closed(line: socket.socket, init: int, account: tuple[int, int] 
         threading.stack_size(STACK_BYTES)
         # A connection that went unserved would pass for the job's own failure.
         threading.excepthook = lambda _: os._exit(1)
-        _keep(line, init, account)
+        _keep(line, init, account, only_ports)
     except Exception as error:
         line.send(str(error).encode(errors="replace")[:4096])
     finally:
         os._exit(1)
 
 
-def _keep(line: socket.socket, init: int, account: tuple[int, int] | None) -> None:
+def _keep(line: socket.socket, init: int, account: tuple[int, int] | None, only_ports: Ports) -> None:
     network, uplink = os.open(f"/proc/{init}/ns/net", os.O_RDONLY), Uplink()
     if (owner := owner_unless_ours(network)) is not None:
         join(owner)
@@ -104,10 +107,10 @@ def _keep(line: socket.socket, init: int, account: tuple[int, int] | None) -> No
     inside.submit(join, network).result()
     relay = Relay(lambda services: inside.submit(listen_as, services).result())
     # Such a service would take the job for the worker.
-    lasting = set() if account else abstract_services()
+    lasting = set() if account or only_ports is not None else abstract_services()
     tap = inside.submit(uplink.imitate).result()
-    relay.offer(lasting | port_services())
-    outbound = Outbound(tap, uplink.mac, inside.submit(open_listener).result())
+    relay.offer(lasting | port_services(only_ports))
+    outbound = Outbound(tap, uplink.mac, inside.submit(open_listener).result(), only_ports)
     if account:
         # The machine's sockets are then the job's own to a firewall.
         libc.setfsgid(account[1])
@@ -122,7 +125,7 @@ def _keep(line: socket.socket, init: int, account: tuple[int, int] | None) -> No
             if part.fileno() in ready:
                 part.serve()
         if time.monotonic() >= look_at:
-            relay.offer(lasting | port_services())
+            relay.offer(lasting | port_services(only_ports))
             look_at = time.monotonic() + LOOK_SECONDS
 
     events.unregister(line)

@@ -18,6 +18,7 @@ from collections import OrderedDict
 
 from tollgate.worker.sandbox.packets import ACK, RST, SYN, Packet, datagram_for, parse, refusal, turned
 from tollgate.worker.sandbox.relay import in_background, join_ends, make_room_for_bursts, still_sending
+from tollgate.worker.sandbox.services import Ports, is_withheld
 
 PACKET_BYTES = 2**16
 LARGEST_DATAGRAM = 65507
@@ -53,7 +54,8 @@ def open_listener() -> socket.socket:
 class Outbound:
     """Its thread must be in the machine's network. `tap` and `listener` are in the job's."""
 
-    def __init__(self, tap: int, mac: bytes, listener: socket.socket) -> None:
+    def __init__(self, tap: int, mac: bytes, listener: socket.socket, only_ports: Ports = None) -> None:
+        self._only_ports = only_ports
         self._tap, self._mac, self._listener = tap, mac, listener
         self._listeners_port = listener.getsockname()[1]
         # One that has ended stays until its port is needed, since the job may still be reading.
@@ -127,7 +129,8 @@ class Outbound:
     def _connect(self, connection: _Connection, opening: Packet) -> None:
         """The job's own call waits meanwhile, and ends as this one does."""
         server = socket.socket(opening.family)
-        if error := server.connect_ex(opening.address):
+        is_refused = is_withheld(opening.family, opening.address, self._only_ports)
+        if error := errno.ECONNREFUSED if is_refused else server.connect_ex(opening.address):
             server.close()
             connection.has_ended = True
             if error != errno.ETIMEDOUT:
@@ -159,6 +162,8 @@ class Outbound:
 
     def _begin_flow(self, packet: Packet) -> socket.socket:
         """The machine chooses the port, so that two jobs never have the same."""
+        if is_withheld(packet.family, packet.address, self._only_ports):
+            raise OSError(errno.ECONNREFUSED, "a try does not reach the machine's services")
         if len(self._flows) >= MOST_UDP_FLOWS:
             with self._flows.popitem(last=False)[1] as oldest:
                 del self._askers[oldest.fileno()]

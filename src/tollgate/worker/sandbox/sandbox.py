@@ -21,7 +21,8 @@ import structlog
 from msgspec import Struct
 
 import tollgate
-from tollgate.base.config import CONFIG_FILE, load_config
+from tollgate.base.config import CONFIG_FILE, Job, load_config
+from tollgate.base.confinement import Confinement
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE, Tenant
 from tollgate.packs.faults import MachineFault
@@ -38,6 +39,7 @@ from tollgate.worker.checkout.leftovers import clear, remove
 from tollgate.worker.checkout.slots import SCRATCH, Slot, close_to_others
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.sandbox.caches import JobCaches, account_store
+from tollgate.worker.sandbox.confined import Confined
 from tollgate.worker.sandbox.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
 from tollgate.worker.sandbox.gate_secrets import gate_secrets, holds_any
 from tollgate.worker.sandbox.home import give_own_home, home_of, homes_of, require_separate_homes
@@ -87,6 +89,8 @@ class Launch(Struct, frozen=True):
     # Whether what the job writes at a path ends with it.
     is_own: Callable[[Path], bool] = lambda _: False
     late_sockets: LateSockets | None = None
+    # For a try: the only ports of the machine that it may reach.
+    only_ports: tuple[int, ...] | None = None
 
 
 class Sandbox:
@@ -119,6 +123,9 @@ class Sandbox:
         self._tokens_dir = tokens_dir
         self._gate, self._tenant = DEFAULT_GATE, Tenant()
         self._own_caches: Path | None = None
+        # Both are set for a try.
+        self.confined: Confined | None = None
+        self._tries_caches: Path | None = None
         self._credentials: Credentials | None = None
         require_separate_homes(self.user)
         if not isolation.enabled:
@@ -149,6 +156,11 @@ class Sandbox:
         """Both folders are inside this sandbox's own, and so are hidden from jobs."""
         other = copy.copy(self)
         other._gate, other._tenant, other._dir, other._own_caches = gate, tenant, dir.resolve(), own_caches
+        return other
+
+    def for_try(self, confinement: Confinement, job: Job, caches: Path) -> "Sandbox":
+        other = copy.copy(self)
+        other.confined, other._tries_caches = Confined(confinement, job, self._isolation.shown), caches
         return other
 
     def declare(self) -> None:
@@ -191,7 +203,11 @@ class Sandbox:
         return self._first_secrets.union(*map(gate_secrets, {self._tokens_dir, *token_folders()}))
 
     def environment(self) -> dict[str, str]:
-        """The worker's own, without what holds or leads to a secret."""
+        variables = self.others_environment()
+        return self.confined.environment(variables) if self.confined else variables
+
+    def others_environment(self) -> dict[str, str]:
+        """The worker's own, without what holds or leads to a secret. A try gets less."""
         given_to_git = self._credentials.variables if self._credentials else set()
         secrets = self._gates_secrets()
         variables = {
@@ -223,7 +239,8 @@ class Sandbox:
             yield Launch(self._as_user(), checkout, [])
             return
         slot, scratch = Slot(checkout, self.user), checkout.parent.resolve() / SCRATCH
-        caches, held = JobCaches(homes_of(self.user), self.user, self._own_caches), contextlib.ExitStack()
+        caches = JobCaches(homes_of(self.user), self.user, self._own_caches, self._tries_caches)
+        held = contextlib.ExitStack()
         has_own_root = self.gives_own_root(sealed=sealed)
         has_own_network = sealed and not self.why_unsealed
 
@@ -267,6 +284,7 @@ class Sandbox:
                 self._account_ids(),
                 lambda path: mounts.is_own(Path(os.path.realpath(path))),
                 LateSockets(sockets, mounts, mounts_for),
+                self.confined.ports if self.confined else None,
             )
         finally:
             await to_the_end(leave)
@@ -295,6 +313,9 @@ class Sandbox:
         self, shared: Iterable[Path], scratch: Path, sockets: set[Path], *, has_own_root: bool
     ) -> Mounts:
         mounts = Mounts(private_folder(), mount_points(), scratch)
+        if confined := self.confined:
+            confined.withhold_paths(mounts, sockets)
+            sockets = confined.sockets(sockets)
         give_own_home(mounts, self.user)
         if has_own_root:
             give_own_root(mounts, scratch / ROOT, self.environment())
@@ -306,7 +327,9 @@ class Sandbox:
         mounts.connect(sockets)
         self._protect_account(mounts)
         mounts.allow(Access.HIDDEN, [*self._hidden, *private_paths(), account_store()])
-        shown = self._isolation.shown
+        if confined:
+            confined.withhold_secret_files(mounts)
+        shown = confined.shown if confined else self._isolation.shown
         if missing := [path for path in shown if not os.path.exists(path)]:  # noqa: PTH110
             # A job would make its own, and a lock in that would keep nobody out.
             raise MachineFault(

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import os
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 
 from tollgate.base.config import Job
@@ -30,10 +30,14 @@ _WORD = re.compile(r"'([^']*)'|([^ ']+)")
 
 
 def secrets_in_files(job: Job, variables: Mapping[str, str]) -> Iterator[str]:
-    values = (*variables.items(), *assignments_in(job.command))
-    files = {file for name, value in values for file in _named_by(name, value, job)}
-    for file in files.union(filter(_has_a_secrets_name, files_named_in(job.command))):
+    for file in files_of_secrets(job, variables, job.secrets):
         yield from _secrets_in(_read(file))
+
+
+def files_of_secrets(job: Job, variables: Mapping[str, str], listed: Collection[str]) -> set[Path]:
+    values = (*variables.items(), *assignments_in(job.command))
+    files = {file for name, value in values for file in _named_by(name, value, listed)}
+    return files.union(filter(_has_a_secrets_name, files_named_in(job.command)))
 
 
 class TracedFiles:
@@ -93,12 +97,12 @@ def _secrets_in(text: str) -> Iterator[str]:
         yield from secrets_among({name: "".join(value)}, ())
 
 
-def _named_by(variable: str, value: str, job: Job) -> Iterator[Path]:
+def _named_by(variable: str, value: str, listed: Collection[str]) -> Iterator[Path]:
     if not (path := Path(value)).is_absolute():
         return
-    if variable in job.secrets or speaks_of_a_secret(variable) or _has_a_secrets_name(path):
+    if variable in listed or speaks_of_a_secret(variable) or _has_a_secrets_name(path):
         yield path
-    holds_only_secrets = variable in job.secrets or _FOLDER_OF_SECRETS.search(variable)
+    holds_only_secrets = variable in listed or _FOLDER_OF_SECRETS.search(variable)
     with contextlib.suppress(OSError), os.scandir(path) as entries:
         for file in map(Path, itertools.islice(entries, MOST_ENTRIES)):
             is_wanted = holds_only_secrets or _has_a_secrets_name(file)

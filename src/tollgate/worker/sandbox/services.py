@@ -5,11 +5,12 @@ module, which therefore needs only the standard library.
 """
 
 import contextlib
+import errno
 import ipaddress
 import os
 import socket
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,6 +24,16 @@ DNS_PORT = 53
 # Docker's and sccache's, which would run the job's programs outside its seal.
 WITHHELD_PORTS = (2375, 2376, 4226)
 ACCEPTS_CONNECTIONS = 1 << 16
+# The few that clouds keep outside the link's own addresses.
+OTHER_CREDENTIAL_SERVERS = (
+    "fd00:ec2::254",
+    "fd00:ec2::23",
+    "fd20:ce::254",
+    "100.100.100.200",
+    "168.63.129.16",
+)
+# The only ones of the machine that a job may reach. None: all.
+Ports = Sequence[int] | None
 
 
 class Service(NamedTuple):
@@ -38,7 +49,7 @@ class Listener(NamedTuple):
     inode: bytes
 
 
-def port_services() -> set[Service]:
+def port_services(only_ports: Ports = None) -> set[Service]:
     found = set(_name_servers())
     for family in (socket.AF_INET, socket.AF_INET6):
         for host, port, is_ipv6_only in _bound(family, socket.IPPROTO_TCP, LISTENING):
@@ -47,7 +58,34 @@ def port_services() -> set[Service]:
         # The sockets that carry other jobs' datagrams are all connected.
         for host, port, is_ipv6_only in _bound(family, socket.IPPROTO_UDP, UNCONNECTED):
             found.add(Service(family, socket.SOCK_DGRAM, (host, port), is_ipv6_only))
-    return found
+    if only_ports is None:
+        return found
+    return {each for each in found if each.address[1] in (DNS_PORT, *only_ports)}
+
+
+def is_withheld(family: int, address: tuple[str, int], only_ports: Ports) -> bool:
+    """Whether a job with `only_ports` must not reach that address, though it lies outside its own network.
+
+    The machine may have other addresses. And a cloud hands out the machine's credentials on its link.
+    """
+    if only_ports is None or address[1] == DNS_PORT:
+        return False
+    host = ipaddress.ip_address(address[0])
+    host = getattr(host, "ipv4_mapped", None) or host
+    if host.is_link_local or host.is_multicast or str(host) in OTHER_CREDENTIAL_SERVERS:
+        return True
+    return address[1] not in only_ports and (host.is_loopback or _is_the_machines(family, address))
+
+
+def _is_the_machines(family: int, address: tuple[str, int]) -> bool:
+    """Only from one of its own addresses can a socket of the machine be connected. That sends nothing."""
+    with socket.socket(family, socket.SOCK_DGRAM) as probe:
+        try:
+            probe.bind((address[0], 0))
+            probe.connect(address)
+        except OSError as error:
+            return error.errno not in (errno.EADDRNOTAVAIL, errno.ENETUNREACH, errno.EINVAL)
+    return True
 
 
 def _working_folders() -> set[Path]:

@@ -90,6 +90,7 @@ class JobProcess:
             "mark": mark,
             "has_own_network": launch.has_own_network,
             "account": launch.account,
+            "only_ports": launch.only_ports,
             "cwd": "/" if launch.steps else str(launch.checkout),
             "check": check,
             "command": job.command,

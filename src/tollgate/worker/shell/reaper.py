@@ -293,7 +293,7 @@ def run(worker: Worker, outsiders: SignalWatch, order: int, output: int) -> byte
                     return NOT_STARTED
                 if given["has_own_network"]:
                     with marking(given["mark"]):
-                        network = Network(init, given["account"])
+                        network = Network(init, given["account"], given["only_ports"])
                 if not (furnish(init, given["steps"], output) and is_ready(network, output)):
                     return NOT_STARTED
                 with contextlib.suppress(ConnectionError):

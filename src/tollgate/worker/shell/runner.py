@@ -61,6 +61,8 @@ CUT_SHORT = {
 
 
 class ShellRunner(Runner):
+    confines_tries = True
+
     def __init__(self, assignment: Assignment, workspace: Workspace, sandbox: Sandbox) -> None:
         super().__init__(assignment, workspace, sandbox)
         # Each is `SHORT_RUN` or `ALL_THE_ROOM`.
