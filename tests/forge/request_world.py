@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import itertools
 from datetime import UTC, datetime
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 
@@ -126,6 +127,7 @@ class Proposal:
 
 class Queue:
     restored_at = 0
+    tries = SimpleNamespace(has_tries=lambda _: False, ended_on_pulls=lambda _: {})
 
     def __init__(self, world):
         self._world, self.all = world, []

@@ -46,8 +46,8 @@ LISTED = {
         QUARTERS,
         (
             "each repository has its own home caches",
-            "self.user, self._own_caches)",
-            "self.user, None)",
+            "self.user, self._own_caches, ",
+            "self.user, None, ",
         ),
         ("and its own secrets", " or is_anothers(name, value, self._tenant)", ""),
     ),

@@ -12,7 +12,7 @@ import aiohttp
 import msgspec
 
 from tollgate.api.headers import BEHIND_A_PUSH, SEEN_HEADER
-from tollgate.base.errors import ClassFull, TollgateError, Unavailable, Undated
+from tollgate.base.errors import ClassFull, TollgateError, TooMany, Unavailable, Undated
 from tollgate.runtime.net import client_session
 
 # A request that is this late makes us ask whether its coordinator is alive at all.
@@ -61,7 +61,7 @@ class Reply(NamedTuple):
 
     @property
     def definite(self) -> bool:
-        if self.is_held:
+        if self.is_held or (self.status == TooMany.status and self.is_gates_error and "under_way" in self.json()):
             return True
         return self.status not in (0, 408, 429, 502, 503, 504) and (self.status < 500 or self.is_gates_error)
 

@@ -32,9 +32,13 @@ class Conflict(TollgateError):
 
 
 class TooMany(TollgateError):
-    """The caller has as much under way as it may. Only its own doing changes that."""
+    """The caller has as much under way as it may. So a client does not repeat the request by itself."""
 
     status = 429
+
+    def __init__(self, why: str, under_way: int) -> None:
+        super().__init__(why)
+        self.facts = {"under_way": under_way}
 
 
 class Unavailable(TollgateError):

@@ -30,7 +30,9 @@ from tollgate.forge.rewinds import Rewinds
 from tollgate.forge.stack_reader import StackReader
 from tollgate.forge.terms import Terms
 from tollgate.forge.ticker import Ticker
+from tollgate.forge.tries import TryCommands
 from tollgate.forge.troubles import Troubles
+from tollgate.forge.try_messages import TryMessages
 from tollgate.forge.watched import Watched
 from tollgate.forge.webhook_notes import WebhookNotes
 from tollgate.runtime.net import json_response
@@ -125,6 +127,11 @@ class Bridge:
         # The changes whose pull requests have yet to hear of a job that does not vote.
         self._advised: set[int] = set()
         self._troubles = Troubles()
+        self._tries = TryCommands(
+            forge, service.tries, terms, TryMessages(config.dashboard_url), self._troubles
+        )
+        if not self._silent:
+            self._reconciler.on_reading = self._tries.note
 
     @property
     def notices(self) -> list[str]:
@@ -237,6 +244,7 @@ class Bridge:
             tasks.create_task(self._repeat("upkeep", self._keep_up))
             tasks.create_task(self._retry_failed())
             tasks.create_task(self._learn_heads())
+            tasks.create_task(self._tries.run())
             tasks.create_task(self._repeat("main", self._follow_main))
             tasks.create_task(self._repeat("status", self._tick))
             for _ in range(self._forge.at_once):
@@ -298,7 +306,7 @@ class Bridge:
             await asyncio.sleep(self._retry_seconds)
             # While the forge is down, each sync fails first, and these would only add to its load.
             if not self._troubles.of("sync"):
-                self._add(self._backlog, sorted(self._failed))
+                self._add(self._backlog, sorted(self._failed | self._tries.unsettled))
 
     async def _follow_main(self) -> float:
         """An open pull request may share the green status of a squash, which main may just have undone."""
@@ -316,6 +324,7 @@ class Bridge:
 
     async def _tick(self) -> float:
         self._add(self._news, self._service.pulls_due())
+        self._add(self._news, self._tries.news())
         queue = await self._ticker.read_queue()
         self._add(self._news, (each for each in self._ticker.news(queue) if each not in self._failed))
         await self._follow_advice()

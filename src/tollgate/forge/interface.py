@@ -7,6 +7,7 @@ from typing import Any, Literal, NamedTuple, Protocol
 from msgspec import Struct
 
 from tollgate.api.schemas import ApprovalRequest, ChangePage, ChangeView, Status, Story
+from tollgate.api.tries import TryRequest, TryView
 from tollgate.base.errors import Unavailable
 from tollgate.forge.ci_reports import CheckSource
 from tollgate.forge.clock import ForgeClock
@@ -354,7 +355,24 @@ class Commits(Protocol):
         """Of one that has landed: whether a plain merge of it would change main again."""
 
 
+class TryService(Protocol):
+    async def ask(self, request: TryRequest, by: str, pull: int, /) -> tuple[TryView, bool]: ...
+
+    async def call_off(self, id: int, why: str, /) -> TryView: ...
+
+    async def of_pull(self, pull: int, /) -> dict[str, TryView]:
+        """By key."""
+
+    def has_tries(self, pull: int, /) -> bool: ...
+
+    def ended_on_pulls(self, since: float, /) -> dict[int, int]:
+        """The pull request of each try that has ended since, by its id. The latest comes last."""
+
+
 class GateService(Protocol):
+    @property
+    def tries(self) -> TryService: ...
+
     @property
     def restored_at(self) -> float:
         """By the gate's clock, when it was last restored, or took over from another. Else 0."""

@@ -359,3 +359,7 @@ def _block(text: str) -> str:
     text = _TERMINAL_CODES.sub("", text)[-MOST_BLOCK_CHARACTERS:].strip("\n")
     fence = "`" * max([3, *(len(run) + 1 for run in re.findall("`+", text))])
     return f"{fence}text\n{text}\n{fence}" if text else ""
+
+
+# For the messages that other modules write.
+code_block = _block

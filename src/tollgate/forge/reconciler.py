@@ -7,6 +7,7 @@ for a pending check, the request is renewed, and that change's id becomes part o
 import asyncio
 import contextlib
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from weakref import WeakValueDictionary
 
@@ -41,6 +42,8 @@ class Reconciler:
     _messages: Messages
     _is_silent: bool
     _held: dict[int, int]
+    # It is given each reading of a pull request.
+    on_reading: Callable[[Pull], None] = lambda _: None
     # By commit. A twin's approval that was on its way must not follow the other's ending.
     _queuing: WeakValueDictionary[str, asyncio.Lock] = field(default_factory=WeakValueDictionary)
     # Those whose class had no place for them, in the look that is under way.
@@ -58,7 +61,7 @@ class Reconciler:
 
     async def _reconcile(self, number: int) -> bool:
         async with self._watched.lock(number):
-            pull = await self._forge.pull(number)
+            self.on_reading(pull := await self._forge.pull(number))
             speakers, watched = self._terms.timeline(pull).speakers, self._watched.by(number)
             matters = speakers or watched or number in self._watched.latest
             is_ruled = matters and self._terms.is_in_play(pull)

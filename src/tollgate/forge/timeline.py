@@ -17,6 +17,8 @@ _MERGE_ATTEMPT = re.compile(r"\s*/merge(?![\w/-])", re.I)
 _MERGE = re.compile(r"\s*/merge(?:[ \t]+(?P<commit>[0-9a-f]{7,64}))?[ \t\r]*$", re.M | re.I)
 # Whatever follows it, such as a reason: a doubt must not land a commit.
 _CANCEL = re.compile(r"\s*/cancel(?![\w/-])", re.I)
+_TRY_ATTEMPT = re.compile(r"\s*/try(?![\w/-])", re.I)
+TRY = re.compile(r"\s*/try(?:[ \t]+(?:(?P<commit>[0-9a-f]{7,64})|(?P<cancel>cancel)))?[ \t\r]*$", re.M | re.I)
 
 
 class Signal(Struct, frozen=True):
@@ -51,6 +53,11 @@ def is_cancel(event: Event) -> bool:
     return event.kind == "comment" and bool(_CANCEL.match(event.text))
 
 
+def is_try(event: Event) -> bool:
+    """Well written or not."""
+    return event.kind == "comment" and bool(_TRY_ATTEMPT.match(event.text))
+
+
 def may_ask(event: Event) -> bool:
     """Whether it is a request to merge under some settings."""
     return event.kind in ("approval", "label") or is_command(event)
@@ -61,7 +68,7 @@ def is_the_label(settings: ForgeSettings, name: str) -> bool:
 
 
 def addresses_the_gate(comment: str) -> bool:
-    return bool(_MERGE_ATTEMPT.match(comment) or _CANCEL.match(comment))
+    return bool(_MERGE_ATTEMPT.match(comment) or _CANCEL.match(comment) or _TRY_ATTEMPT.match(comment))
 
 
 def commands_in_review(text: Event) -> list[Event]:
@@ -204,6 +211,11 @@ class Timeline:
             if not each.twin and each.kind not in ignored and self._reset(each, {each.by})
         ]
 
+    def is_for_head(self, command: Event, written: str | None) -> bool:
+        """Whether a comment that names this commit, or none, can only have been meant for the head."""
+        pushed = command not in _since_the_push(self._pull.events)
+        return self._names_head(command, self._named_by(command, written), pushed=pushed)
+
     def _requests(self, mergers: Set[str]) -> list[Signal]:
         """Walks back in time, so that each knows what has happened since."""
         signals, reset, pushed = [], "", False
@@ -250,21 +262,28 @@ class Timeline:
                 return f"{event.by}'s /merge was edited: write a new one"
             if not (command := _MERGE.match(event.text)):
                 return "/merge goes on a line of its own, with nothing after it but a commit's id"
-            # In a review's text it is about the commit that was reviewed.
-            if named in ("", head):
-                named = (command["commit"] or named).lower()
-        if named == head:
+            named = self._named_by(event, command["commit"])
+        if self._names_head(event, named, pushed=pushed):
             return ""
+        return f"{event.by}'s approval is not of {head[:10]}: comment /merge {head}"
+
+    def _named_by(self, command: Event, written: str | None) -> str:
+        """In a review's text it is about the commit that was reviewed."""
+        return (
+            (written or command.commit).lower() if command.commit in ("", self._pull.head) else command.commit
+        )
+
+    def _names_head(self, event: Event, named: str, *, pushed: bool) -> bool:
+        if named == (head := self._pull.head):
+            return True
         # Without the full id, only the order of events ties a request to a commit. A forge records a push a
         # moment after the head has moved, so the last recorded push must be the head's.
-        if (
+        return (
             event.kind != "approval"
             and not pushed
             and self._pull.recorded_head == head
             and head.startswith(named)
-        ):
-            return ""
-        return f"{event.by}'s approval is not of {head[:10]}: comment /merge {head}"
+        )
 
     def _lacks_right(self, event: Event, mergers: Set[str]) -> str:
         return "" if event.by in mergers else f"{event.by} may not merge into {self._pull.target}"

@@ -31,7 +31,7 @@ class ServiceForForge:
         self.withdraw, self.hold = commands.withdraw, commands.hold
         self.change, self.by_key, self.changes = queries.change, queries.by_key, queries.changes
         self.latest, self.bringers = queries.latest, queries.bringers
-        self.latest_of = queries.latest_of
+        self.latest_of, self.tries = queries.latest_of, service.tries
         self.story, self.status = queries.story, queries.status
 
     @property

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -33,21 +34,22 @@ class Tries:
     async def ask(self, request: TryRequest, by: str, pull: int | None = None) -> tuple[TryView, bool]:
         """The second says whether it is new."""
         async with self._guard.changing():
-            if side := self._repeated(request, by):
+            if side := self._repeated(request, by, pull):
                 return self._view(side), False
             title = await self._inspect(request.commit)
             # Another request may have come meanwhile.
-            if side := self._repeated(request, by):
+            if side := self._repeated(request, by, pull):
                 return self._view(side), False
             wanted = SideRequest(
                 purpose="try", commit=request.commit, key=request.key, by=by, title=title, pull=pull
             )
             return self._view(self._engine.submit(lambda gate, now: gate.sides.ask(now, wanted))), True
 
-    def _repeated(self, request: TryRequest, by: str) -> Side | None:
+    def _repeated(self, request: TryRequest, by: str, pull: int | None) -> Side | None:
         """If it is no repeat, this raises unless there is room for it."""
         tries = self._engine.state.sides.having("try")
-        for side in (each for each in tries if each.key == request.key):
+        # A caller's key can't take the place of a command's on the forge.
+        for side in (each for each in tries if (each.key, each.pull) == (request.key, pull)):
             if side.commit != request.commit:
                 raise Conflict(f"that key belongs to try {side.id}, of another commit: use a new key")
             return side
@@ -57,10 +59,11 @@ class Tries:
         if len(own := sorted(each.id for each in live if each.by == by)) >= most:
             raise TooMany(
                 f"{by} already has the most tries that one person may have under way"
-                f" ({', '.join(map(str, own))}): wait for one to end, or cancel one"
+                f" ({', '.join(map(str, own))}): wait for one to end, or cancel one",
+                len(own),
             )
         if len(live) >= MOST_LIVE:
-            raise TooMany(f"{MOST_LIVE} tries are under way, which is the most: ask again later")
+            raise TooMany(f"{MOST_LIVE} tries are under way, which is the most: ask again later", len(live))
         return None
 
     async def _inspect(self, commit: str) -> str:
@@ -76,6 +79,15 @@ class Tries:
         async with self._guard.confirmed():
             return self._view(self._find(id))
 
+    def has_tries(self, pull: int) -> bool:
+        table = self._engine.state.sides
+        sides = chain(table.live.values(), table.ended.values())
+        return any(each.pull == pull and each.purpose == "try" for each in sides)
+
+    def ended_on_pulls(self, since: float) -> dict[int, int]:
+        ended = (each for each in self._engine.state.sides.ended.values() if each.purpose == "try")
+        return {each.id: each.pull for each in ended if each.pull and (each.ended_at or 0) > since}
+
     async def of_pull(self, pull: int) -> dict[str, TryView]:
         """By key."""
         tries = [each for each in self._engine.state.sides.having("try") if each.pull == pull]
@@ -90,16 +102,21 @@ class Tries:
             views = [replace(self._view(each), build=None) for each in tries[:limit]]
             return TryPage(tries=views, total=len(tries), off=self._config.why_no_tries)
 
-    async def cancel(self, id: int, by: Caller, why: str = "") -> TryView:
+    async def cancel(self, id: int, by: Caller) -> TryView:
         async with self._guard.changing():
             side = self._find(id)
             if by.right != "admin" and by.name != side.by:
                 raise Forbidden(f"try {id} was asked for by {side.by}: ask them, or an admin")
             if not side.live and side.state != "cancelled":
                 raise Conflict(f"try {id} has already ended: it is {side.state}")
-            self._engine.submit(
-                lambda gate, now: gate.sides.cancel(now, id, why or f"{by.name} asked for that")
-            )
+            self._engine.submit(lambda gate, now: gate.sides.cancel(now, id, f"{by.name} asked for that"))
+            return self._view(side)
+
+    async def call_off(self, id: int, why: str) -> TryView:
+        """It does nothing to one that has ended."""
+        async with self._guard.changing():
+            side = self._find(id)
+            self._engine.submit(lambda gate, now: gate.sides.cancel(now, id, why))
             return self._view(side)
 
     def _find(self, id: int) -> Side:

@@ -39,6 +39,21 @@ const ACTIONS = {
       return skipped;
     },
   }),
+  try: (_, __, key = newKey()) => ({
+    question: "Try a commit?",
+    about: "It is built on today's main, on spare workers, and nothing lands. Push it first.",
+    fields: field("Commit", { name: "commit", required: "", pattern: "\\s*[0-9a-fA-F]{40}\\s*", title: "A commit's full id" }),
+    async run({ commit }) {
+      const { id } = await send("POST", "tries", { commit: commit.trim().toLowerCase(), key });
+      location.assign(`#/tries/${id}`);
+      return [];
+    },
+  }),
+  cancelTry: (id) => ({
+    question: `Cancel try ${id}?`,
+    about: "Its jobs are stopped, and it has no result.",
+    run: () => send("DELETE", `tries/${id}`).then(() => []),
+  }),
   pause: (_, __, key = newKey()) => ({
     question: "Pause merging?",
     about: "Approvals and builds go on, but only urgent changes land. The times are in your own time zone.",

@@ -13,12 +13,13 @@ import { overviewPage } from "./overview.js";
 import { adminsWords, changeUrl, hash, linked } from "./parts.js";
 import { reportPage } from "./report.js";
 import { beginSignIn, finishSignIn, hasProvider } from "./signin.js";
+import { triesPage, tryPage } from "./tries.js";
 
 const POLL_MS = 1000;
 // A leader that is slow to answer is asked less often: a viewer takes this share of its time at most.
 const BUSY_SHARE = 0.1;
 const LONGEST_POLL_MS = 10_000;
-const PAGES = { "/": overviewPage, "/history": historyPage, "/flakes": flakesPage, "/report": reportPage, "/gates": gatesPage };
+const PAGES = { "/": overviewPage, "/history": historyPage, "/tries": triesPage, "/flakes": flakesPage, "/report": reportPage, "/gates": gatesPage };
 // After so long without an answer, the page no longer looks live.
 const SILENT_MS = 4000;
 const TYPING_MS = 200;
@@ -49,8 +50,8 @@ function address() {
 }
 
 function pageAt(path) {
-  const [, kind, id] = path.match(/^\/(changes|builds)\/(\d{1,15})$/) ?? [];
-  return kind ? { changes: changePage, builds: buildPage }[kind](id) : (PAGES[path] ?? missingPage)();
+  const [, kind, id] = path.match(/^\/(changes|builds|tries)\/(\d{1,15})$/) ?? [];
+  return kind ? { changes: changePage, builds: buildPage, tries: tryPage }[kind](id) : (PAGES[path] ?? missingPage)();
 }
 
 function missingPage() {

@@ -13,6 +13,7 @@ from tollgate.forge.timeline import (
     LastEdit,
     commands_in_review,
     hidden_after,
+    is_try,
     may_ask,
     with_cancels_as_edited,
 )
@@ -21,7 +22,7 @@ from tollgate.forge.timeline import (
 async def read_events(api: GitHubApi, pull: wire.PullRequest) -> list[Event]:
     """GitHub's timeline leaves out a plain push, and its place decides which commit a `/merge` was for."""
     events, head = listed_events(pull), pull.head_ref_oid
-    if pull.state != "OPEN" or not any(map(may_ask, events)):
+    if pull.state != "OPEN" or not any(may_ask(each) or is_try(each) for each in events):
         return events
     pushed = await pushed_at(api, pull)
     forced = max((index for index, each in enumerate(events) if each.kind == "push"), default=0)
