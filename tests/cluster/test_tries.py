@@ -5,7 +5,7 @@ import socket
 import uuid
 from pathlib import Path
 
-from tests.cluster.harness import until
+from tests.cluster.harness import Api, until
 
 # The change's own script is the job, so each try says what it checks.
 RUN_PROBE = "[ ! -e probe.sh ] || sh probe.sh"
@@ -167,3 +167,17 @@ def test_a_job_that_is_not_sealed_is_sealed_for_a_try(gate, project, tmp_path):
     up(gate, "--workers", 1, settings="[[jobs]]\nsealed = false\n")
     gate.cli("try", project.branch("probe", {"probe.sh": f"mkdir -p {tmp_path}/written"}), "--wait")
     assert not (tmp_path / "written").exists()
+
+
+def test_each_gate_has_its_own_tries_which_give_way_to_any_other_gate(gate, project):
+    project.git("push", "origin", "HEAD:refs/heads/release")
+    api = up(gate, "--workers", 1, settings='[[gates]]\nname = "rel"\nbranch = "release"\n')
+    release = Api([f"{url}/gates/rel" for url in api.urls], api.token)
+    assert api.endings(api.approve(project.branch("only-on-main"))) == ["merged"]
+    gate.cli("try", project.branch("quick", {"probe.sh": "! ls only-on-main"}), "--wait", "--gate", "rel")
+    slow = ask(release, project.branch("slow", {"probe.sh": "sleep 600"}))[1]["id"]
+    first = reaches(release, slow, "running")["build"]["id"]
+    assert api.endings(api.approve(project.branch("urgent"))) == ["merged"]
+    until(lambda: reaches(release, slow, "running")["build"]["id"] > first)
+    assert gate.json("tries") == []
+    assert gate.json("audit", "--gate", "rel")["checked"]["tries"]

@@ -218,7 +218,7 @@ class Farm:
 
 class FakePool:
     live, busy, notices, knows_all_machines = 20, 0, (), True
-    start = WorkerExecutor.start
+    start, why_no_tries = WorkerExecutor.start, None
 
     def __init__(self, farm: Farm, mirror: Mirror, checkpoints: Checkpoints, *arguments: Any) -> None:
         self._farm, self._mirror, self._checkpoints = farm, mirror, checkpoints

@@ -12,7 +12,7 @@ from tests.dashboard.test_actions import page  # noqa: F401
 def ask(page, commit):
     page.get_by_role("link", name="Tries").click()
     page.get_by_role("button", name="Try a commit…").click()
-    page.get_by_label("Commit").fill(commit)
+    page.get_by_role("textbox", name="Commit").fill(commit)
     page.get_by_role("dialog").get_by_role("button", name="Try a commit").click()
 
 

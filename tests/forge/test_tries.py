@@ -29,7 +29,7 @@ def test_a_try_reports_its_result_and_queues_nothing(team):
     build = team.api.get(f"/v1/tries/{failed['id']}")["build"]
     assert f"/#/builds/{build['id']}?shard=0" in comment
     assert (good.changes(), bad.changes(), team.project.main) == ([], [], main)
-    assert good.status()["status"] != "success"
+    assert good.status().get("status") is None
 
 
 def test_it_needs_the_right_to_approve_and_a_plain_command(team):

@@ -61,7 +61,9 @@ class Reply(NamedTuple):
 
     @property
     def definite(self) -> bool:
-        if self.is_held or (self.status == TooMany.status and self.is_gates_error and "under_way" in self.json()):
+        if self.is_held or (
+            self.status == TooMany.status and self.is_gates_error and "under_way" in self.json()
+        ):
             return True
         return self.status not in (0, 408, 429, 502, 503, 504) and (self.status < 500 or self.is_gates_error)
 

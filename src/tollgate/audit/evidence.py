@@ -53,6 +53,8 @@ class Ran(msgspec.Struct, frozen=True, gc=False):
     tree: str = ""
     outcome: str = ""
     gate: str = DEFAULT_GATE
+    # It was confined as a try is.
+    is_try: bool = False
 
 
 @dataclass

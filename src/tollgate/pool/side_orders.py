@@ -54,10 +54,10 @@ def side_start(config: Config, epoch: int, request: Request, shard: int, offer: 
     if not (dispatch.aside and dispatch.aside.is_try):
         return start
     sealed = replace(start, job=replace(job, sealed=True))
-    return StartTry(**asdict(sealed), confinement=_confinement(config, dispatch.aside.jobs, job))
+    return StartTry(**asdict(sealed), confinement=_confinement(config, dispatch.aside.jobs))
 
 
-def _confinement(config: Config, jobs: Sequence[Job], job: Job) -> Confinement:
+def _confinement(config: Config, jobs: Sequence[Job]) -> Confinement:
     """Every job of a gate gets the secrets that any of them lists, so all of those are withheld."""
     tries, tenant = config.tries, config.tenant or Tenant()
     listed = {name for each in (*config.jobs, *jobs) for name in each.secrets}
@@ -66,5 +66,5 @@ def _confinement(config: Config, jobs: Sequence[Job], job: Job) -> Confinement:
         show=tries.show,
         ports=tries.ports,
         listed=tuple(sorted({*listed, *tenant.secrets})),
-        is_command_public=all(each.command != job.command for each in config.jobs),
+        is_command_public=bool(config.jobs_file),
     )
