@@ -15,6 +15,7 @@ from tests.simulation.moved_shards import MovedShards
 from tests.simulation.refusing_host import RefusingHost
 from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
 from tests.simulation.slow_origin import SlowOrigin
+from tests.simulation.with_tries import WithTries
 
 
 def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
@@ -38,6 +39,7 @@ def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
 @click.option("--appeals", is_flag=True, help="Instead: with verdicts that are overturned.")
 @click.option("--early", is_flag=True, help="Instead: with verdicts that come before their proofs.")
 @click.option("--paths", is_flag=True, help="Instead: with jobs that have `paths`.")
+@click.option("--tries", is_flag=True, help="Instead: amid try builds.")
 def main(
     seeds: int,
     first: int,
@@ -50,12 +52,14 @@ def main(
     appeals: bool,
     early: bool,
     paths: bool,
+    tries: bool,
 ) -> None:
     """Prints each seed that fails, then counts of what happened. A single run shows its traceback."""
     kind = LargePool if large else Simulation
     kind = SlowOrigin if slow_origin else MovedShards if moves else kind
     kind = RefusingHost if refusals else Appeals if appeals else kind
     kind = EarlyVerdicts if early else ByPaths if paths else kind
+    kind = WithTries if tries else kind
     runs = [(seed, policy, kind) for seed in range(first, first + seeds) for policy in policies]
     if len(runs) == 1:
         seen = simulate(*runs[0])

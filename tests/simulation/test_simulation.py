@@ -9,6 +9,7 @@ from tests.simulation.large_pool import LargePool, SmallestLargePool
 from tests.simulation.moved_shards import MovedShards
 from tests.simulation.refusing_host import RefusingHost
 from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
+from tests.simulation.with_tries import WithTries
 from tests.stories.story import Story
 
 SEEDS = 200
@@ -156,3 +157,9 @@ def test_the_first_change_is_not_starved_by_builds_that_were_planned_later():
 
 def test_a_narrower_pass_of_a_deadly_tree_as_another_candidate_does_not_prevent_the_pause():
     assert simulate(194, "scouted")["landed"]
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+def test_they_hold_amid_tries_whose_results_are_worthless(policy):
+    seen = play(policy, 0, WithTries, "--tries", seeds=25)
+    assert all(seen[each] for each in ("try passed", "try failed", "try lost", "try gave way", "landed"))

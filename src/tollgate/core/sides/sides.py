@@ -130,7 +130,7 @@ class Sides:
 
     def symptom_seen(self, now: float, run: int, symptom: Symptom) -> None:
         side = self._of(now, run)
-        if side.run and side.state == "running" and symptom.test and symptom.shard < side.run.shards:
+        if side.run and side.state == "running" and symptom.test and symptom.shard in side.run.shard_numbers:
             known = side.run.symptoms
             if symptom not in known and len(known) < MAX_SYMPTOMS:
                 self._ledger.write(r.SideSymptomSeen(now, side.id, symptom))
@@ -140,7 +140,7 @@ class Sides:
         if (
             side.run
             and side.state == "running"
-            and result.shard < side.run.shards
+            and result.shard in side.run.shard_numbers
             and (side.run.seat(result.shard).worker, side.tree) == (result.worker, result.tree)
             and all(earlier.shard != result.shard for earlier in side.run.results)
         ):

@@ -19,6 +19,7 @@ from tollgate.lab.sim.front_referee import FrontReferee
 from tollgate.lab.sim.luck_referee import LuckReferee
 from tollgate.lab.sim.origin import Content, Origin
 from tollgate.lab.sim.pending_referee import Pending, PendingReferee
+from tollgate.lab.sim.side_referee import SideReferee
 from tollgate.lab.sim.workers import Run, Workers
 
 # What the full proof takes at least.
@@ -81,6 +82,7 @@ class Referee:
         self._covered_by: dict[str, set[int]] = defaultdict(set)
         self._parents: dict[int, set[int]] = {}
         self.appeals = AppealReferee(self._approvals, self._parents)
+        self.sides = SideReferee(workers)
         self._paths: dict[int, Path] = {}
         self._extends: dict[int, int] = {}
         self._builds_of: dict[Path, list[Attempt]] = defaultdict(list)
@@ -124,6 +126,7 @@ class Referee:
         self._records, self._now = self._records + 1, record["at"]
         if record["type"] == "elected":
             self._epoch = record["epoch"]
+        self.sides.stored(record)
         if self._confirmed and record["type"] not in ("elected", "explained", "landed"):
             self._check_confirmed(record)
         elif check := self._checks.get(record["type"]):

@@ -11,7 +11,17 @@ from tollgate.base.errors import Conflict, Unavailable
 from tollgate.base.job_paths import JobMarks
 from tollgate.core.appeals.returns import ONLY_ONCE, in_place_of, require_returnable, return_key
 from tollgate.core.apply import apply
-from tollgate.core.effects import Assemble, Dispatch, Effect, ListLanded, Push, ReadMain, Release, Scope
+from tollgate.core.effects import (
+    Assemble,
+    Dispatch,
+    Effect,
+    ListLanded,
+    PrepareSide,
+    Push,
+    ReadMain,
+    Release,
+    Scope,
+)
 from tollgate.core.gate import Gate
 from tollgate.core.model import (
     Approval,
@@ -55,6 +65,7 @@ class Leader:
         self.gate, self.epoch = gate, gate.state.epoch
         self.merges: list[int] = []
         self.to_list: list[int] = []
+        self.side_builds: list[int] = []
         self.to_scope: list[Scope] = []
         self.push: Landing | None = None
         # How the host answered a push whose outcome the gate has not been told.
@@ -66,7 +77,7 @@ class Leader:
         self._workers, self._clock = workers, clock
         self._orders: list[tuple[str, Order]] = []
         self.scheduler = Scheduler(config, self.epoch, self, lambda _, *order: self._orders.append(order))
-        self.scheduler.reconciler.adopt(gate.state.live())
+        self.scheduler.reconciler.adopt([*gate.state.live(), *gate.state.sides.live_runs])
         # The builds that the scheduler was given and not yet told to release.
         self.unreleased = {build.id for build in gate.state.live() if build.attempt}
 
@@ -86,6 +97,8 @@ class Leader:
                 self.push = effect.landing
             case ListLanded():
                 self.to_list.append(effect.change)
+            case PrepareSide():
+                self.side_builds.append(effect.side)
             case ReadMain():
                 self.wants_main = True
 
@@ -438,6 +451,17 @@ class World:
                     self.now, candidate.id, origin.trees.add_to(tree, origin.ancestry(commit))
                 )
         return tried
+
+    def merge_side_build(self, id: int) -> None:
+        origin, state, sides = self.origin, self.state, self.gate.sides
+        if not (side := state.sides.live.get(id)):
+            return
+        tree = origin.commits[base := side.onto or state.main]
+        if conflicts := origin.conflicts(origin.trees[tree], side.commit):
+            sides.conflicted(self.now, id, conflicts)
+        else:
+            jobs = [job for job in self.gate.job_sets.main.jobs if job.name in (side.jobs or [job.name])]
+            sides.assembled(self.now, id, base, origin.trees.add_to(tree, origin.ancestry(side.commit)), jobs)
 
     def scope(self, scope: Scope) -> None:
         state, origin, called = self.state, self.origin, None
