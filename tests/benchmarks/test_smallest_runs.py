@@ -310,3 +310,7 @@ def test_outage_days():
     assert "with a good change failed: 0" in run(
         "outage_days", "named", "--seeds=1", "--minutes=3", "--jobs=1"
     )
+
+
+def test_tries():
+    assert "an approval behind a try" in run("benchmarks.tries", "--files=3", RUNS=1)

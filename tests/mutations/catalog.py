@@ -26,6 +26,7 @@ from tests.mutations import (
     signing,
     store,
     tools,
+    tries,
     verdicts,
 )
 
@@ -49,6 +50,7 @@ MUTATIONS = {
         people,
         classes,
         tools,
+        tries,
         verdicts,
         merging,
         moved_rows,

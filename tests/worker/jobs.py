@@ -15,7 +15,9 @@ from tollgate.worker.shell.runner import ShellRunner
 ISOLATED = Isolation()
 
 
-def shell_runner(folder, command, isolation=ISOLATED, lease=60, kind="chain", focus=None, **job):
+def shell_runner(
+    folder, command, isolation=ISOLATED, lease=60, kind="chain", focus=None, confinement=None, **job
+):
     worker = folder / "worker"
     (worker / "checkout").mkdir(parents=True, exist_ok=True)
     job = Job(command=f"export OUTSIDE={shlex.quote(str(folder))}; {command}", shards=3, **job)
@@ -24,7 +26,10 @@ def shell_runner(folder, command, isolation=ISOLATED, lease=60, kind="chain", fo
         build=7, attempt=1, tree="abc", supply=supply, job=job, shard=2, lease_seconds=lease, focus=focus
     )
     cache = ObjectCache(worker / "cache", None, None)
-    return ShellRunner(assignment, Workspace(cache, worker), Sandbox(isolation, worker, folder / "tokens"))
+    sandbox = Sandbox(isolation, worker, folder / "tokens")
+    if confinement:
+        sandbox = sandbox.for_try(confinement, job, worker / "caches" / "of-tries")
+    return ShellRunner(assignment, Workspace(cache, worker), sandbox)
 
 
 async def run(runner, log):

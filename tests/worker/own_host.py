@@ -22,6 +22,11 @@ ROUTES = {
     "a tunnel": "ip route add default dev ours",
     "no default route": ":",
 }
+# The machine has the services of its resolver's address at one more, as on a bridge for containers.
+BRIDGE = "10.8.0.1"
+_WITH_BRIDGE = f"""ip link add bridge type veth peer name port; ip address add {BRIDGE}/24 dev bridge
+ip link set bridge up; ip link set port up; (cd "$REPOSITORY"; "$0" -m tests.worker.own_host serve {BRIDGE} &)
+until ss -Hlun | grep -q {BRIDGE}:53; do sleep 0.02; done"""
 ACCOUNTS = {"root": "", "an ordinary account": "unshare --map-user=1000 --map-group=1000"}
 _SET_UP = f"""set -e
 ip link set lo up; echo 0 2147483647 > /proc/sys/net/ipv4/ping_group_range
@@ -36,17 +41,29 @@ eval "$ROUTE"
 cd "$REPOSITORY"
 $in_world "$0" -m tests.worker.own_host serve {WORLD} {WORLD_6} &
 "$0" -m tests.worker.own_host serve 127.0.0.53 &
-until $in_world ss -Hlun | grep -q 53 && ss -Hlun | grep -q 53; do sleep 0.02; done
+until $in_world ss -Hlun | grep -q 53 && ss -Hlun | grep -q 127.0.0.53:53; do sleep 0.02; done
 $ACCOUNT "$0" -m tests.worker.own_host run "$@"
 """
 
 
 def output_on_own_host(
-    folder, *commands, route="a router", account="root", resolver=WORLD, sealed=True
+    folder,
+    *commands,
+    route="a router",
+    account="root",
+    resolver=WORLD,
+    sealed=True,
+    is_try=False,
+    bridge=False,
 ) -> str:
     """Each job starts once the one before it has printed, or ended."""
     variables = {"ROUTE": ROUTES[route], "ACCOUNT": ACCOUNTS[account], "RESOLVER": resolver}
-    variables |= {"REPOSITORY": str(Path(__file__).parents[2]), "SEALED": "yes" * sealed}
+    variables |= {
+        "REPOSITORY": str(Path(__file__).parents[2]),
+        "SEALED": "yes" * sealed,
+        "TRY": "yes" * is_try,
+    }
+    variables["ROUTE"] += f"\n{_WITH_BRIDGE}" * bridge
     unshare = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child", "env"]
     unshare += [f"{name}={value}" for name, value in variables.items()]
     return subprocess.check_output(
@@ -118,11 +135,13 @@ def _serve(host: str, *others: str) -> None:
 
 async def _run(folder: str, *commands: str) -> None:
     from tests.worker.jobs import shell_runner, start
+    from tollgate.base.confinement import Confinement
 
     assert (why := shell_runner(Path(folder), "").sandbox.why_unsealed) is None, why
-    jobs = []
+    jobs, options = [], {"sealed": bool(os.environ["SEALED"])}
+    options["confinement"] = Confinement(ports=(DOWNLOAD_PORT,)) if os.environ["TRY"] else None
     for number, command in enumerate(commands):
-        jobs.append(started := start(Path(folder, str(number)), command, sealed=bool(os.environ["SEALED"])))
+        jobs.append(started := start(Path(folder, str(number)), command, **options))
         while not (started[1] or started[0].done()):
             await asyncio.sleep(0.01)
     for job, output in jobs:

@@ -1,0 +1,112 @@
+"""What a worker does with a try, whatever the leader has sent."""
+
+import os
+import socket
+import tempfile
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import asdict
+
+from tests.pool.rig import until
+from tests.worker import own_host
+from tests.worker.jobs import start as start_job
+from tests.worker.test_node import node, start  # noqa: F401
+from tests.worker.test_sealed_network import needs_root, python
+from tollgate.base.confinement import Confinement
+from tollgate.protocol.messages import Greet, Limit, Order, Start, StartTry, Stop
+from tollgate.worker import shard
+
+# ruff: noqa: F811
+
+
+def start_try(confinement=None, command="x", **job):
+    order = start(1, **job)
+    fields = asdict(order) | {"job": msgspec.structs.replace(order.job, command=command)}
+    return StartTry(**fields, confinement=confinement or Confinement())
+
+
+async def outcome_of(node, order):
+    node.may_end.set()
+    node.obey(order)
+    await until(lambda: node.report().held.outcome)
+    return node.report().held.outcome
+
+
+@pytest.fixture
+def sealing_node(node, monkeypatch):
+    monkeypatch.setattr(shard.runner_named("shell"), "confines_tries", True)
+    node._host.sandbox.why_unsealed = None
+    return node
+
+
+def test_a_worker_that_knows_no_tries_cannot_read_the_order():
+    order = msgspec.msgpack.encode(start_try())
+    assert isinstance(msgspec.msgpack.decode(order, type=Order), StartTry)
+    with pytest.raises(msgspec.ValidationError):
+        msgspec.msgpack.decode(order, type=Start | Stop | Limit | Greet)
+
+
+async def test_a_runner_that_does_not_say_that_it_confines_tries_gets_none(node):
+    assert "can't seal job test for a try" in (await outcome_of(node, start_try())).why
+    assert node.ran == []
+
+
+async def test_nor_does_a_worker_that_cannot_seal(sealing_node):
+    sealing_node._host.sandbox.why_unsealed = "isolation is off"
+    assert "a try must be sealed" in (await outcome_of(sealing_node, start_try())).why
+    assert sealing_node.ran == []
+
+
+@pytest.mark.parametrize(
+    ("command", "confinement", "runs"),
+    [
+        ("MODE=careful make", Confinement(), True),
+        ("API_TOKEN=a-long-value make", Confinement(), False),
+        ("curl https://me:a-password@example.com/x", Confinement(), False),
+        ("API_TOKEN=a-long-value make", Confinement(secrets=("API_TOKEN",)), True),
+        ("DB=postgres://me:a-password@db/x make", Confinement(secrets=("DB",)), True),
+        ("POSTGRES_PASSWORD=postgres make", Confinement(is_command_public=True), True),
+    ],
+)
+async def test_a_command_that_spells_out_a_secret_is_not_run(sealing_node, command, confinement, runs):
+    outcome = await outcome_of(sealing_node, start_try(confinement, command))
+    assert sealing_node.ran == [1] * runs
+    assert runs or ("a-long-value" not in outcome.why and "a-password" not in outcome.why)
+
+
+REACH = f"""
+def reaches(call, *address):
+    try:
+        return bool(call(*address))
+    except ConnectionRefusedError:
+        return False
+hosts = "{own_host.WORLD}", "127.0.0.53", "{own_host.BRIDGE}"
+print([reaches(fetch, host, {own_host.GREETING_PORT}) for host in hosts])
+print([reaches(ask, host, {own_host.ECHO_PORT}) for host in hosts])
+print([reaches(fetch, host, {own_host.DOWNLOAD_PORT}) for host in hosts], socket.gethostbyname("a.example"))
+"""
+
+
+@needs_root
+@pytest.mark.parametrize("account", own_host.ACCOUNTS)
+@pytest.mark.parametrize("is_try", [False, True])
+def test_a_try_reaches_the_outside_and_of_the_machine_only_named_ports(tmp_path, account, is_try):
+    options = {"account": account, "resolver": "127.0.0.53", "is_try": is_try, "bridge": True}
+    assert own_host.output_on_own_host(tmp_path, python(REACH), **options).splitlines() == [
+        *[str([True, not is_try, not is_try])] * 2,
+        f"[True, True, True] {own_host.WORLD}",
+    ]
+
+
+@pytest.mark.skipif(not os.access("/run", os.W_OK), reason="only root can make a socket in /run")
+@pytest.mark.parametrize("is_try", [False, True])
+async def test_a_try_finds_no_socket_of_the_machine(tmp_path, is_try):
+    with (
+        tempfile.TemporaryDirectory(dir="/run") as folder,
+        socket.create_server(path := str(Path(folder, "s")), family=socket.AF_UNIX),
+    ):
+        code = python(f"socket.socket(socket.AF_UNIX).connect({path!r})")
+        job, _ = start_job(tmp_path, code, confinement=Confinement() if is_try else None)
+        assert (await job).passed != is_try
