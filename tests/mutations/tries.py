@@ -16,7 +16,7 @@ LISTED = {
     ],
     ("pool/spare.py", POOL): [
         ("a side build gives way", "self._reconciler.lose(placement, GAVE_WAY)", "pass"),
-        ("a try goes where it can be sealed", "roster.free_without_seal if is_try else ()", "()"),
+        ("a try goes where it can be sealed", "self._roster.without_seal if aside.is_try else ()", "()"),
     ],
     ("pool/reconciler.py", POOL): [
         (

@@ -92,3 +92,26 @@ def test_failures_of_side_builds_count_against_no_machine():
         (0, []),
         (0, []),
     ]
+
+
+def test_a_job_that_runs_alone_waits_for_no_side_build_on_its_host():
+    sealed, unsealed = Job(name="sealed", command="x"), Job(name="unsealed", command="x", sealed=False)
+    world = World(machines=1, each=4, jobs=(sealed, unsealed))
+    set_aside(world, 10, jobs=(sealed,))
+    world.scheduler.dispatch(Dispatch(1, TREE, 1, 1, 0, only=(1,)), PLAIN)
+    world.settle()
+    world.report(world.worker(1), has_host=True)
+    world.settle()
+    assert gave_way(world) == [10]
+    world.release(10)
+    set_aside(world, 11, jobs=(sealed,))
+    assert world.held_builds() == {1: 1}
+
+
+def test_a_side_build_that_runs_alone_goes_to_no_host_with_other_work():
+    world = World(machines=2, each=2, shards=1)
+    world.dispatch(1)
+    set_aside(world, 10, 11, 12, jobs=(Job(command="x", sealed=False),), is_try=False)
+    machines = {build: seats[0].machine for build, seats in world.heard.started.items()}
+    assert [build for build in machines if machines[build] == machines[1]] == [1]
+    assert 10 in machines

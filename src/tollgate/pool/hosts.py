@@ -7,7 +7,7 @@ The workers' own lock keeps the rule. This keeps the leader's picture true. See 
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 from tollgate.base.config import Job
 from tollgate.pool.sharing import Counts, Labels, share_out
@@ -29,6 +29,7 @@ class Hosts:
         self._reasons: dict[str, dict[str, str]] = {}
         # Those whose shard has the host to itself just now.
         self._holders: set[Worker] = set()
+        self._alone: set[Worker] = set()
         self._most_seats = 0
 
     def add(self, worker: Worker) -> None:
@@ -39,6 +40,7 @@ class Hosts:
 
     def remove(self, worker: Worker) -> None:
         self._holders.discard(worker)
+        self._alone.discard(worker)
         host = host_of(worker.report)
         for table in (self._workers, self._reasons):
             if host in table:
@@ -49,14 +51,21 @@ class Hosts:
     def note_report(self, worker: Worker) -> None:
         """The seats already allow for this gate's own jobs, unless one has to be alone only this time."""
         report = worker.report
+        (self._alone.add if report.has_host else self._alone.discard)(worker)
         if report.has_host and (report.taken or host_of(report) not in self._reasons):
             self._holders.add(worker)
         else:
             self._holders.discard(worker)
 
     @property
-    def holders(self) -> Iterable[Worker]:
-        return self._holders
+    def with_a_lone_job(self) -> set[str]:
+        """Those on which a job runs alone or waits to, whether or not the seats allow for it."""
+        return {host_of(each.report) for each in self._alone}
+
+    @property
+    def workers(self) -> Mapping[str, Mapping[str, Worker]]:
+        """By host and name."""
+        return self._workers
 
     @property
     def blocked(self) -> Iterator[Worker]:

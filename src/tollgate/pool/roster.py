@@ -4,7 +4,7 @@ The counts are kept as things change, so that placing a build never scans the wo
 """
 
 from collections import Counter, OrderedDict
-from collections.abc import Iterable, Iterator, Sequence, Set
+from collections.abc import Sequence, Set
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -96,14 +96,8 @@ class Roster:
         return frozenset(each for each in in_service if each.name in each.bay.free)
 
     @property
-    def host_holders(self) -> Iterable[Worker]:
-        """Those whose job has their host to itself, or waits to."""
-        return self._hosts.holders
-
-    @property
-    def free_without_seal(self) -> Iterator[Worker]:
-        in_service = (each for each in self.without_seal if each.bay.counted_free)
-        return (each for each in in_service if each.name in each.bay.free)
+    def hosts(self) -> Hosts:
+        return self._hosts
 
     @property
     def quarter(self) -> int:

@@ -6,6 +6,7 @@ It does no I/O. The scheduler calls it after it has served every other build. Se
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Set
 
+from tollgate.core.effects import Aside, Dispatch
 from tollgate.core.sides.model import GAVE_WAY
 from tollgate.pool.choice import choose_workers
 from tollgate.pool.hosts import host_of
@@ -17,6 +18,10 @@ from tollgate.protocol.messages import Need
 
 # Another gate's need is still heard for a moment after it has been met.
 ECHO_SECONDS = 1.0
+
+
+def _is_free(worker: Worker) -> bool:
+    return bool(worker.bay.counted_free) and worker.name in worker.bay.free
 
 
 class SpareWorkers:
@@ -65,18 +70,32 @@ class SpareWorkers:
         return build in self._placements.aside or (held is not None and held.build == build)
 
     def _place(self, withheld: frozenset[Worker]) -> None:
-        roster, in_vain = self._roster, set[tuple[int, ...]]()
+        roster, in_vain = self._roster, set[Aside | None]()
         for request in sorted(self.queued.values(), key=lambda each: each.dispatch.priority):
             dispatch = request.dispatch
-            shape = (dispatch.priority, *(hash((needs, len(each))) for needs, each in request.groups.items()))
-            if shape in in_vain:
+            if dispatch.aside in in_vain:
                 continue
-            is_try = dispatch.aside is not None and dispatch.aside.is_try
-            stock = roster.stock(withheld.union(roster.free_without_seal if is_try else ()))
+            stock = roster.stock(withheld.union(filter(_is_free, self._unfit_for(dispatch))))
             if workers := choose_workers(request, roster, stock, ()).workers:
                 self._reconciler.offer(self.queued.pop(dispatch.build), workers)
             else:
-                in_vain.add(shape)
+                in_vain.add(dispatch.aside)
+
+    def _unfit_for(self, dispatch: Dispatch) -> Iterator[Worker]:
+        """Those that can't seal a try, and those on whose hosts it would keep another job waiting."""
+        hosts, aside = self._roster.hosts, dispatch.aside
+        assert aside is not None
+        yield from self._roster.without_seal if aside.is_try else ()
+        runs_alone = not (aside.is_try or all(job.asks_for_seal for job in aside.jobs))
+        for host in {
+            *hosts.with_a_lone_job,
+            *filter(self._has_other_work, hosts.workers if runs_alone else ()),
+        }:
+            yield from hosts.workers[host].values()
+
+    def _has_other_work(self, host: str) -> bool:
+        others = (each for each in self._roster.hosts.workers[host].values() if not self._is_aside(each))
+        return any(each.report.taken or each.name in self._placements.by_worker for each in others)
 
     def _make_way(self, lacking: Set[Labels], waiting: Iterable[Request], others: Mapping[str, Need]) -> None:
         wanted, stock, now = Counter[Labels](), self._roster.stock(), self._reconciler.now
@@ -91,9 +110,8 @@ class SpareWorkers:
                 free = stock.able_to(Labels(labels)).outside(need.avoid)[1]
                 if self._free(Labels(labels), count - free, need.avoid):
                     self._yielded_at[gate, need.since] = now
-        # A job that has to run alone waits for every other on its host.
-        holders = (each for each in self._roster.host_holders if not self._is_aside(each))
-        if hosts := {host_of(each.report) for each in holders}:
+        # A job that runs alone and every other job on its host wait for each other.
+        if hosts := {*filter(self._has_other_work, self._roster.hosts.with_a_lone_job)}:
             for placement in self._newest_first():
                 if any(host_of(each.report) in hosts for each in self._workers_of(placement)):
                     self._stop(placement)
