@@ -19,6 +19,7 @@ import psutil
 
 from tests.cluster.harness import Gate, Project
 
+SETTLE_SECONDS = 5
 SETTINGS = '[[classes]]\nname = "agents"\nmax_queued = 1\napprovers = ["the approver token"]\n'
 
 
@@ -46,6 +47,8 @@ def measure(gate: Gate, commits: list[str], connections: int) -> dict[str, float
     try:
         while refused.value < connections and flooder.is_alive():
             time.sleep(0.05)
+        # All of its connections began at once.
+        time.sleep(SETTLE_SECONDS * bool(connections))
         began, cpu, before, waits = time.monotonic(), sum(leader.cpu_times()[:2]), refused.value, []
         for commit in commits:
             sent = time.monotonic()

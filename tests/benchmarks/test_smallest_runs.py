@@ -292,7 +292,12 @@ def test_classes():
 
 
 def test_refusals():
-    assert json.loads(run("benchmarks.refusals", "--connections=2", "--approvals=2"))["median_ack_ms"] > 0
+    assert (
+        json.loads(run("benchmarks.refusals", "--connections=2", "--approvals=2", SETTLE_SECONDS=0))[
+            "median_ack_ms"
+        ]
+        > 0
+    )
 
 
 def test_fleet():

@@ -197,15 +197,19 @@ def json_response(body: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
 
 
+def error_response(error: TollgateError) -> web.Response:
+    response = json_response({"error": str(error), **error.facts}, error.status)
+    if isinstance(error, Overloaded | ClassFull):
+        response.headers[hdrs.RETRY_AFTER] = str(error.retry_seconds)
+    return response
+
+
 @web.middleware
 async def json_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         return await handler(request)
     except TollgateError as error:
-        response = json_response({"error": str(error), **error.facts}, error.status)
-        if isinstance(error, Overloaded | ClassFull):
-            response.headers[hdrs.RETRY_AFTER] = str(error.retry_seconds)
-        return response
+        return error_response(error)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, web.RequestPayloadError) as error:
         return json_response({"error": f"bad request: {error}"}, 400)
     except web.HTTPClientError as error:

@@ -26,9 +26,6 @@ from tollgate.git.mirror.mirror import Mirror
 
 # Refusals gather for this long, and then share one read of the store and one confirmation of the term.
 GATHER_SECONDS = 0.1
-# A round answers so many, which slows a client that ignores `Retry-After`. But no more than so many are left
-# for the next, since each takes up room on the way to the leader that other approvals need.
-ANSWERS_A_ROUND, MOST_LEFT = 50, 500
 # A pull request whose turn it is, and which has yet to take it, is called this often.
 CALL_SECONDS = 5.0
 NO_LONGER_LEADS = "this coordinator no longer leads: try again"
@@ -195,10 +192,8 @@ class Places:
             while True:
                 await self._has_gathered.wait()
                 await asyncio.sleep(GATHER_SECONDS)
-                size = max(ANSWERS_A_ROUND, len(self._gathered) - MOST_LEFT)
-                batch, self._gathered = self._gathered[:size], self._gathered[size:]
-                if not self._gathered:
-                    self._has_gathered.clear()
+                batch, self._gathered = self._gathered, []
+                self._has_gathered.clear()
                 await self._answer(batch)
         finally:
             self._is_closed = True

@@ -9,13 +9,14 @@ from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from tollgate.api.schemas import CheckReport
-from tollgate.base.errors import NotFound, TollgateError, Unavailable
+from tollgate.base.errors import ClassFull, NotFound, TollgateError, Unavailable
 from tollgate.base.validation import explain
 from tollgate.coordinator.http.bundles import BUNDLE_PATH, Bundles, serve_bundle
 from tollgate.coordinator.http.callers import Callers
-from tollgate.coordinator.http.forwarding import APPROVAL, Forwarder
+from tollgate.coordinator.http.forwarding import APPROVAL, FORWARDED, Forwarder
 from tollgate.coordinator.http.openapi import openapi
 from tollgate.coordinator.http.readers import Readers
+from tollgate.coordinator.http.refusal_pace import RefusalPace
 from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.http.routes import ROUTES, Created, Index, Route
 from tollgate.coordinator.leadership.connectivity import REACH_PATH, why_unfit
@@ -32,7 +33,7 @@ from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.protocol.cell_status import padding_for
 from tollgate.protocol.version import PROTOCOL, PROTOCOL_HEADER, protocol_in, require_protocol
-from tollgate.runtime.net import has_hung_up, json_errors, json_response
+from tollgate.runtime.net import error_response, has_hung_up, json_errors, json_response
 from tollgate.store.interface import StoreUnavailable
 
 MOST_BODY_BYTES = 2**16
@@ -49,6 +50,7 @@ class Api:
     def __init__(self, context: CoordinatorContext, election: Election) -> None:
         self._context, self._election = context, election
         self._forwarder = Forwarder(context.session, election, Bundles(context.session, context.tokens))
+        self._refusal_pace = RefusalPace()
         self._readers = Readers(context.config, election, self._forwarder)
         self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_BODY_BYTES)
         self._callers = Callers(
@@ -116,7 +118,13 @@ class Api:
         with self._context.metrics.requests.labels(f"{route.method} {route.path}").time():
             if is_read:
                 return await self._readers.read(route, parameters, request, answer)
-            return (await self._forwarder.via_leader(request, answer)).to(request)
+            try:
+                response = (await self._forwarder.via_leader(request, answer)).to(request)
+            except ClassFull as full:
+                response = error_response(full)
+        if response.status == ClassFull.status and FORWARDED not in request.headers:
+            await self._refusal_pace.hold(caller.name)
+        return response
 
     async def _webhook(self, request: web.Request) -> web.StreamResponse:
         """It has a signature, which the bridge checks, in place of a token."""
