@@ -125,6 +125,17 @@ async def test_a_commit_that_proves_bad_gives_its_place_back(site):
     assert await approve(site, site.host.change("A"), OTHER_BOT)
 
 
+async def test_repeating_an_old_key_keeps_no_place_from_others(site):
+    await start(site, 1)
+    await withdraw(site, old := await approve(site, site.host.change("A")))
+    filler = await approve(site, site.host.change("B"))
+    assert not await approve(site, old.commit, key="abandoned")
+    await withdraw(site, filler)
+    assert not await approve(site, theirs := site.host.change("C"), OTHER_BOT)
+    assert (await approve(site, old.commit)).id == old.id
+    assert await approve(site, theirs, OTHER_BOT)
+
+
 async def test_a_free_place_goes_to_the_next_author_however_often_another_asks(site):
     await start(site, 1)
     first = await approve(site, site.host.change("A"))

@@ -5,8 +5,10 @@ from unittest import mock
 from tollgate.core.classes.turns import Turns
 from tollgate.lab.sim import Simulation, sim_config
 from tollgate.lab.workloads.swarm import SwarmRecipe
+from tollgate.lab.workloads.workload import Fault, Workload
 
-DAY = SwarmRecipe("small", hours=0.5, people=30, agents=150).draw("swarm", 1)
+CALM = SwarmRecipe("small", hours=0.5, people=30, agents=150).draw("swarm", 1)
+DAY = Workload.in_order(CALM.header, *CALM.events, Fault(at=900, kind="kill", target="leader", seconds=60))
 
 
 def test_every_change_of_a_flood_ends_and_people_pass_it():

@@ -65,7 +65,7 @@ class Places:
         if not (member and member.cap):
             yield
             return
-        turns, is_final = self.turns[member.name], False
+        turns, is_refused = self.turns[member.name], False
         try:
             if not self._needs_no_place(request) and not self._ask(applicant, member):
                 ticket = turns.tickets.get(request.commit)
@@ -73,17 +73,14 @@ class Places:
                 if not await self._has_other_answer(request, may_be_in_main=is_new):
                     raise self._refusal(applicant, member)
             yield
-            ticket = turns.tickets.get(request.commit)
-            # The repeat of an old key must not cost a newer request for that commit its position.
-            is_final = not (ticket and ticket.refusals) or request.commit in self._state.holders
-        except TollgateError as error:
-            is_final = not isinstance(error, ClassFull | Unavailable)
+        except ClassFull:
+            is_refused = True
             raise
         finally:
-            if is_final and (ticket := turns.tickets.get(request.commit)) and not ticket.pulls:
-                turns.leave(request.commit)
-            else:
-                turns.put_down(time.monotonic(), request.commit)
+            if not is_refused:
+                turns.end_turn(
+                    time.monotonic(), request.commit, is_queued=request.commit in self._state.holders
+                )
 
     def still_waiting(self, commit: str, by: str) -> Membership | None:
         """The class in which an approver's commit waits, unless it may be its turn. That spares the forge."""

@@ -77,7 +77,7 @@ class Turns:
     ) -> bool:
         """Whether the commit may be queued now, after `entering` others that are not yet counted.
 
-        Follow it with `leave`, `refuse` or `put_down`.
+        Follow it with `leave`, `refuse` or `end_turn`.
         """
         self._settle(now)
         if not (
@@ -97,12 +97,20 @@ class Turns:
             return LATEST_SECONDS
         ticket.refusals += 1
         ticket.pulls.update(filter(None, [pull]))
-        return self.put_down(now, commit)
+        return self._put_down(now, ticket)
 
-    def put_down(self, now: float, commit: str) -> int:
-        """As `refuse`, for a request that ended with no answer."""
-        if not (ticket := self.tickets.get(commit)):
-            return LATEST_SECONDS
+    def end_turn(self, now: float, commit: str, *, is_queued: bool) -> None:
+        """For a request that ended in another way, as a repeat or an error does.
+
+        It gives up any place, or asking for ever would keep that from everyone. It keeps a mere position.
+        """
+        if ticket := self.tickets.get(commit):
+            if ticket.pulls or (ticket.refusals and commit not in self._placed and not is_queued):
+                self._put_down(now, ticket)
+            else:
+                self.leave(commit)
+
+    def _put_down(self, now: float, ticket: Ticket) -> int:
         seconds = min(SOONEST_SECONDS + self._ahead_of(ticket) // AHEAD_PER_SECOND, LATEST_SECONDS)
         ticket.is_in_use = False
         self._expire(ticket, now + 2 * seconds + GRACE_SECONDS)
