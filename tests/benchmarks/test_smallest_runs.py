@@ -47,6 +47,11 @@ def test_bounds():
     assert "| smoke | in_order | 2 |" in run("bounds", "smoke", "--seeds=1")
 
 
+def test_job_paths():
+    assert "**/*.go" in run("job_paths", "diffs", "--files=500")
+    assert "without" in run("job_paths", "waits", "--job-seconds=0", "--burst=2", "--repeats=1")
+
+
 def test_accounts():
     assert "| Its turn has come |" in run("accounts", "smoke", "--seeds=1", "--jobs=1")
 

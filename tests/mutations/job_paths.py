@@ -20,8 +20,8 @@ LISTED = {
         ("an empty diff runs every job", "(marks or self._all) | self._always", "marks | self._always"),
     ],
     ("git/touched.py", TREES): [
-        ("a file's old name counts", "for side in (old, new):\n", "for side in (new,):\n"),
-        ("a submodule may hold any file", "if side.mode == SUBMODULE:", "if False:"),
+        ("a file's old name counts", "{old.mode, new.mode} - {ABSENT.mode}", "{new.mode or stat.S_IFDIR}"),
+        ("a submodule may hold any file", "if SUBMODULE in modes:", "if False:"),
     ],
     ("coordinator/merging/job_choice.py", CLUSTER): [
         ("a change that is undone counts", "await touched.jobs(*pairs)", "await touched.jobs(pairs[0])"),

@@ -4,12 +4,14 @@ A walk of a tree can then tell that all of a folder matches, or that nothing in 
 """
 
 import fnmatch
+import functools
 import re
 from collections.abc import Iterable
 from typing import NamedTuple
 
 DEEP = "**"
 MOST_NAMES_WITH_SETS = 6
+REMEMBERED_PLACES = 1024
 _MISTAKES = {
     r"^[!:]": "can't exclude or use magic: list what the job needs",
     r"^/|//|(^|/)\.\.?(/|$)": "must lead down from the top of the repository, like src/**",
@@ -61,24 +63,33 @@ class Globs:
         # Git first tries each pattern as a plain path.
         self._globs = [_literal(*each) for each in (*patterns, *literals)]
         self._globs += (_wild(text, marks) for text, marks in patterns if re.search(r"[*?\[]", text))
-        everywhere = 0
+        self._last_names, everywhere = functools.lru_cache(REMEMBERED_PLACES)(self._find_last_names), 0
         for glob in self._globs:
             everywhere |= 0 if glob.names else glob.marks
         self.top = self._place(((id, 0) for id, glob in enumerate(self._globs) if glob.names), everywhere)
 
-    def step(self, place: Place, name: bytes) -> tuple[int, Place]:
-        """The marks of a file with this name, and the place inside a folder with it."""
-        text, of_file, of_folder, onward = name.decode("latin-1"), place.marks, place.marks, []
+    def of_file(self, place: Place, name: bytes) -> int:
+        text, marks = name.decode("latin-1"), place.marks
+        for wanted, more in self._last_names(place):
+            if wanted.match(text):
+                marks |= more
+        return marks
+
+    def inside(self, place: Place, folder: bytes) -> Place:
+        text, marks, onward = folder.decode("latin-1"), place.marks, []
         for id, number in place.open:
             glob = self._globs[id]
             if (wanted := glob.names[number]) is None:
                 onward.append((id, number))
             elif wanted.match(text) and number + 1 < len(glob.names):
                 onward.append((id, number + 1))
-            elif wanted.match(text):
-                of_file |= glob.marks * glob.takes_file
-                of_folder |= glob.marks * glob.takes_folder
-        return of_file, self._place(onward, of_folder)
+            elif wanted.match(text) and glob.takes_folder:
+                marks |= glob.marks
+        return self._place(onward, marks)
+
+    def _find_last_names(self, place: Place) -> list[tuple[re.Pattern[str], int]]:
+        last = (self._globs[id] for id, number in place.open if number + 1 == len(self._globs[id].names))
+        return [(wanted, glob.marks) for glob in last if glob.takes_file and (wanted := glob.names[-1])]
 
     def marks_within(self, place: Place) -> int:
         """All that some path in that folder could get."""

@@ -1,6 +1,7 @@
 """Which jobs some edited files call for, by the jobs' `paths`. Each job is one bit of a file's marks."""
 
 from collections.abc import Iterable, Sequence
+from functools import reduce
 
 from tollgate.base.config import Job
 from tollgate.base.globs import Globs
@@ -29,8 +30,6 @@ class JobMarks:
     def for_files(self, paths: Iterable[str]) -> frozenset[str]:
         marks = 0
         for path in paths:
-            matched, place = 0, self.globs.top
-            for name in path.encode().split(b"/"):
-                matched, place = self.globs.step(place, name)
-            marks |= self.or_all(matched)
+            *folders, name = path.encode().split(b"/")
+            marks |= self.or_all(self.globs.of_file(reduce(self.globs.inside, folders, self.globs.top), name))
         return self.names(marks)

@@ -385,7 +385,7 @@ class Gate:
 
     def scoped(self, now: float, build_id: int, called: scopes.Called | None) -> None:
         """With None, the build runs every job. May be late or repeated."""
-        ledger, config = self._at(now), self._followed_jobs
+        ledger, config = self._at(now), self.job_sets.main
         if (build := ledger.build(build_id)) and build.state == "waiting" and not build.is_scoped:
             ledger.scope(build, scopes.left_out(self.state, config, build, called))
             ledger.dispatch(build)
@@ -425,7 +425,7 @@ class Gate:
     # The pool.
 
     def pool_changed(self, live_workers: int, machines: int, limit: LabelLimit | None = None) -> None:
-        self._scarce.pool_counted(self._followed_jobs, live_workers, machines, limit)
+        self._scarce.pool_counted(self.job_sets.main, live_workers, machines, limit)
 
     def pool_lacks(self, shortages: Mapping[str, str]) -> None:
         """By digest, why the jobs of an edit can't run."""
@@ -638,8 +638,8 @@ class Gate:
         state, ledger, pauses = self.state, self._at(now), self.pauses
         self.planner.begin_pass(main_is_fresh=self._main_is_fresh)
         self._main_is_fresh = False
-        self._scarce.measure(self._followed_jobs)
-        self._scarce.replan(self._followed_jobs)
+        self._scarce.measure(self.job_sets.main)
+        self._scarce.replan(self.job_sets.main)
         if not (pauses.workers or pauses.find("counting_workers")) and (lost := losses.pool_lost(state, now)):
             ledger.write(lost)
         pause_due = timed_pauses.follow_clock(ledger, time_of_day or now)
@@ -654,7 +654,7 @@ class Gate:
         elif state.main and self._is_configured():
             pauses.forget_stale_refusal(now)
             self._follow_edits()
-            wakes.append(self._advisor.step(now, self._followed_jobs))
+            wakes.append(self._advisor.step(now, self.job_sets.main))
             try:
                 wakes += self._plan()
             except _PolicyRaised as raised:
@@ -665,7 +665,7 @@ class Gate:
             wakes += [self._use_spare_workers(), self.sides.step(now, may_start=pauses.may_build)]
             wakes += [ledger.dispatch_due(), pauses.retry_at if pauses.retry_at > now else None]
         self._policy_error = error
-        self._scarce.measure(self._followed_jobs)
+        self._scarce.measure(self.job_sets.main)
         pauses.end("content_host", "cant_build")
         if (why := self._why_front_cant_build()) and (awaited := state.awaited):
             pauses.begin(Pause("cant_build", why, awaited.id))

@@ -30,6 +30,7 @@ class ScarceLabels:
     def pool_counted(self, config: Config, workers: int, machines: int, limit: LabelLimit | None) -> None:
         self._pool, self._limits = (workers, machines, limit) if limit else None, {}
         self._pauses.pool_counted(workers, machines, limit)
+        self._pauses.lacks_some_job = False
         self.measure(config)
 
     def learn(self, config: Config, change: int, jobs: frozenset[str]) -> None:

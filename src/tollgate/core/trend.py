@@ -117,6 +117,11 @@ class Trend(Struct, dict=True):
     def long_run_seconds(self) -> float:
         return (runs := self.sorted_runs)[int(LONG_RUN_SHARE * len(runs))]
 
+    def seconds_of_narrow(self, build: Build) -> float | None:
+        """How long its own shards last took, if it skips some and all the others have passed before."""
+        is_known = build.skipped and self.shard_seconds.keys() >= {*build.shard_numbers}
+        return max(map(self.shard_seconds.__getitem__, build.shard_numbers)) if is_known else None
+
     def since(self, at: float) -> Period:
         """The sum of the period that holds `at`, and all later ones."""
         total = Period(int(at // self.period_seconds) * self.period_seconds)

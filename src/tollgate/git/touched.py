@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from tollgate.base.config import Job
 from tollgate.base.globs import Place
 from tollgate.base.job_paths import JobMarks
-from tollgate.git.trees import SUBMODULE, Compared, Entry
+from tollgate.git.trees import ABSENT, SUBMODULE, Compared, Entry
 from tollgate.runtime.turns import Turns
 
 REMEMBERED_FOLDERS = 50_000
@@ -61,13 +61,15 @@ class Touched:
 
     def _note(self, folder: _Folder, name: bytes, old: Entry, new: Entry) -> _Pair | None:
         """Returns the folder of that name, if it has to be opened."""
-        of_file, inside = self._globs.step(folder.pair[0], name)
-        for side in (old, new):
-            if side.id and side.mode != stat.S_IFDIR:
-                folder.marks |= self._rule.or_all(of_file)
-            if side.mode == SUBMODULE:
-                # Any of its files may have changed.
-                folder.marks |= self._globs.marks_within(inside)
+        place, modes = folder.pair[0], {old.mode, new.mode} - {ABSENT.mode}
+        if modes != {stat.S_IFDIR}:
+            folder.marks |= self._rule.or_all(self._globs.of_file(place, name))
+        if modes.isdisjoint((stat.S_IFDIR, SUBMODULE)):
+            return None
+        inside = self._globs.inside(place, name)
+        if SUBMODULE in modes:
+            # Any of its files may have changed.
+            folder.marks |= self._globs.marks_within(inside)
         before, after = (side.id * (side.mode == stat.S_IFDIR) for side in (old, new))
         if before == after:
             return None

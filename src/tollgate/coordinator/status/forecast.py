@@ -144,8 +144,9 @@ class Forecast:
             plain = Range(*map(max, plain, self._if_nothing_fails(0, last, now)[1]))
         waited = now - self._state.changes[self._state.queue[ahead]].approved_at
         kind = Kind(stage, is_new=waited < trend.long_run_seconds / 2)
-        rebuild = trend.long_run_seconds + LINE_RISK * line
-        units = Range(max(plain.early, trend.short_run_seconds), rebuild, rebuild)
+        own = trend.seconds_of_narrow(build) if build else None
+        rebuild = (own or trend.long_run_seconds) + LINE_RISK * line
+        units = Range(max(plain.early, own or trend.short_run_seconds), rebuild, rebuild)
         plain = plain._replace(late=max(plain.late, OVERDUE_RISK * self._overdue_seconds(build, now)))
         waits = (
             max(0.0, wait + margin * unit)
@@ -158,6 +159,9 @@ class Forecast:
         if build and not build.live:
             return "built", Range(0, 0, 0)
         runs, ran = trend.sorted_runs, _running_seconds(build, now)
+        if build and (own := trend.seconds_of_narrow(build)):
+            left = max(0, own - ran)
+            return "building" if build.started_at is not None else "next", Range(left, left, left)
         longer = runs[bisect(runs, ran) :] or [ran]
         totals = Range(trend.short_run_seconds, longer[len(longer) // 2], trend.long_run_seconds)
         if build and build.started_at is not None:
