@@ -26,10 +26,18 @@ class ByPaths(LargePool):
     def _write_patch(self) -> Patch:
         patch, chance = super()._write_patch(), self._chance
         # That job has the test which the patch may break.
-        own = FOLDERS[int(patch.name[1:]) % len(FOLDERS)]
+        patch.shard = int(patch.name[1:]) % len(FOLDERS)
+        own = FOLDERS[patch.shard]
         folders = chance.choices([[own], [own, chance.choice(FOLDERS)], ["other"], ["go"]], [14, 3, 1, 2])[0]
         patch.files = [f"{folder}/{patch.name}" for folder in folders]
         return patch
+
+    def _reconfigure(self) -> None:
+        """Each job keeps its tests, and may lose its patterns or get them back."""
+        config, chance = self.world.config, self._chance
+        jobs = (replace(job, paths=chance.choice((None, *[(f"{job.name}/**",)] * 2))) for job in config.jobs)
+        self.world.config = replace(config, jobs=tuple(jobs))
+        self._crash()
 
     def _merge(self) -> None:
         super()._merge()

@@ -1,5 +1,6 @@
 """Patches whose effect on the tests is written by hand, or drawn by a storm."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from tollgate.lab.sim import origin
@@ -16,6 +17,8 @@ class Patch(origin.Patch):
     touches: str | None = None
     repairs: str | None = None
     conflicts_with: str | None = None
+    # If set, the effect shows only in a build that runs this shard.
+    shard: int | None = None
 
 
 class Origin(origin.Origin[Patch]):
@@ -24,10 +27,13 @@ class Origin(origin.Origin[Patch]):
             patch.conflicts = {patch.conflicts_with: ["both.txt"]}
         super().add(patch)
 
-    def culprit(self, content: origin.Content, diff: origin.Content | None = None) -> Patch | None:
+    def culprit(
+        self, content: origin.Content, diff: origin.Content | None = None, shards: Sequence[int] = ()
+    ) -> Patch | None:
         """The patch that keeps this tree from passing, if any. With no `diff`, every test is run."""
         patches = [self.patches[name] for name in sorted(content)]
         repaired = {patch.repairs for patch in patches}
+        patches = [each for each in patches if not shards or each.shard in (None, *shards)]
         if self.selective and diff is not None:
             selected = {*diff, *(self.patches[name].touches for name in diff)}
             # A tree that can't be checked out fails before any test is chosen.
@@ -43,3 +49,6 @@ class Origin(origin.Origin[Patch]):
 
     def is_red(self, content: origin.Content, diff: origin.Content) -> bool:
         return self.culprit(content, diff) is not None
+
+    def is_red_in(self, shards: Sequence[int], content: origin.Content, diff: origin.Content) -> bool:
+        return self.culprit(content, diff, shards) is not None

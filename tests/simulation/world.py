@@ -59,7 +59,7 @@ class World(world.World):
         return self.referee.diff(run.build, run.tree)
 
     def culprit(self, run: Run) -> Patch | None:
-        return self.origin.culprit(self.origin.trees[run.tree], self.diff(run))
+        return self.origin.culprit(self.origin.trees[run.tree], self.diff(run), run.shards)
 
     def has_tests(self, run: Run) -> bool:
         """If not, even an outage can't fail it."""

@@ -143,6 +143,10 @@ class Origin(ABC, Generic[AnyPatch]):
     def is_red(self, content: Content, diff: Content) -> bool:
         """Whether no build of this tree can pass, if its job is shown this diff."""
 
+    def is_red_in(self, shards: Sequence[int], content: Content, diff: Content) -> bool:
+        """The same for a build of only these shards. Unless a model knows better, any may fail."""
+        return self.is_red(content, diff)
+
     def add(self, patch: AnyPatch) -> None:
         self.patches[patch.name] = patch
         for other, paths in patch.conflicts.items():

@@ -694,7 +694,7 @@ class Referee:
             promise(3, len(self._runs_like(build)) > 2, f"change {change} had too few tries")
         else:
             promise(3, any(outcome != "passed" for _, outcome in build.outcomes), "no shard failed")
-            is_red = origin.is_red(ahead.content, self._diff_of(build))
+            is_red = origin.is_red_in(build.shards, ahead.content, self._diff_of(build))
             promise(3, not is_red, f"change {change} is blamed for a red main")
         if build.reason == "timeout":
             hangs = [
