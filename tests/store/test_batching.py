@@ -7,7 +7,7 @@ import pytest
 
 from tests.coordinator.rig import until
 from tollgate.runtime.tasks import Background
-from tollgate.store import batching
+from tollgate.store import batching, fenced
 from tollgate.store.batching import Batched, Batcher
 from tollgate.store.connect import open_backend
 from tollgate.store.fenced import FencedStore
@@ -92,3 +92,19 @@ async def test_a_store_that_fails_is_reported_to_each_gate(crowd):
     for request in (store.leader(), store.renew(term)):
         with pytest.raises(StoreUnavailable, match="no quorum"):
             await request
+
+
+async def test_a_standby_reads_fewer_rows_while_nothing_happens_and_misses_no_new_term(crowd, monkeypatch):
+    monkeypatch.setattr(fenced, "GLANCES_SECONDS", 3600)
+    standby, leader = crowd.stores[0], FencedStore(rows_of(GATES[0], crowd.whole), 3600)
+    get, asked = crowd.links[0].get, []
+    monkeypatch.setattr(crowd.links[0], "get", lambda keys: asked.append(len(keys)) or get(keys))
+    first = await leader.campaign("first", "url")
+    assert [await standby.leader() for _ in range(3)] == [first] * 3
+    assert asked == [4, 2, 2]
+    await leader.resign(first)
+    second = await leader.campaign("second", "url")
+    await leader.append(second, 1, [b"elected"])
+    assert [await standby.leader() for _ in range(3)] == [second] * 3
+    await leader.resign(second)
+    assert await standby.leader() is None

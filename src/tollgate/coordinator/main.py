@@ -77,7 +77,7 @@ async def run_coordinator(
         )
         election = Election(context, name, places)
         if config.tenant:
-            Idleness(election.has_nothing_to_do).govern()
+            Idleness(election.may_rest).govern()
         # Listen first: a second copy of this coordinator stops here, before it touches the mirror.
         url = config.cluster.coordinators[name]
         app = Api(context, election).app

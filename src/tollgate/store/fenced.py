@@ -65,6 +65,8 @@ BROWSED_ROWS = 32
 BROWSE_SECONDS = 2.0
 MOVED_ROWS_AT_ONCE = 2000
 DECIDING_SECONDS = 0.1
+# For so long after a whole look, one of several gates reads only the lease and the end of the record.
+GLANCES_SECONDS = 10.0
 
 
 class FencedStore:
@@ -82,6 +84,8 @@ class FencedStore:
         self._lease_seconds = lease_seconds
         self._identity: bytes | None = None
         self._lease_seen: tuple[bytes | None, float] = (None, 0.0)
+        # The live term at the last whole look, if that found no new record, and when it was.
+        self._term_seen: tuple[Term | None, float] = (None, 0.0)
         self._serial: bytes | None = None
         self._in_order = asyncio.Lock()
         self._saving, self._loading = asyncio.Lock(), asyncio.Lock()
@@ -95,8 +99,24 @@ class FencedStore:
     async def leader(self) -> Term | None:
         # The look that finds a lease run out waits for no batch.
         is_deciding = 0 <= time.monotonic() - self.last_seen().lease_ends_at < DECIDING_SECONDS
+        if not is_deciding and (term := await self._glance()):
+            return term
+        head = self._head_seen
         rows, live = await self._observe(self._backend if is_deciding else self._routine)
-        return _term(rows[TERM]) if live else None
+        term = _term(rows[TERM]) if live else None
+        self._term_seen = term if head == self._head_seen else None, time.monotonic()
+        return term
+
+    async def _glance(self) -> Term | None:
+        """The last term, if it seems to go on. Another term would begin with a record.
+
+        Half the rows halve what idle standbys cost the store. A campaign relies on no glance.
+        """
+        (term, seen_at), asked_at = self._term_seen, time.monotonic()
+        if self._routine is self._backend or not term or asked_at > seen_at + GLANCES_SECONDS:
+            return None
+        lease, head = await self._routine.get([LEASE, HEAD])
+        return term if self._is_live(lease, asked_at) and head == self._head_seen else None
 
     def last_seen(self) -> Sight:
         lease, since = self._lease_seen
@@ -325,11 +345,14 @@ class FencedStore:
         *values, self._head_seen = await backend.get([*keys, HEAD])
         rows = dict(zip(keys, values, strict=True))
         self._require_same_store(rows[IDENTITY])
-        if (lease := rows[LEASE]) is None:
-            return rows, False
+        return rows, self._is_live(rows[LEASE], asked_at)
+
+    def _is_live(self, lease: bytes | None, asked_at: float) -> bool:
+        if lease is None:
+            return False
         if lease != self._lease_seen[0]:
             self._lease_seen = (lease, time.monotonic())
-        return rows, asked_at - self._lease_seen[1] < decode(lease, type=layout.Lease).seconds
+        return asked_at - self._lease_seen[1] < decode(lease, type=layout.Lease).seconds
 
     def _require_same_store(self, row: bytes | None) -> None:
         if row is not None:

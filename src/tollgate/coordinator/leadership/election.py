@@ -85,6 +85,10 @@ class Election:
         state = self.leader.engine.state if self.leader else self._follower.state()
         return bool(state and not (state.queue or state.live_builds or state.unsaved))
 
+    def may_rest(self) -> bool:
+        """However long the queue, a standby has work only after a new record, and its looks find those."""
+        return bool(self.other and self._follower.state()) or self.has_nothing_to_do()
+
     def hurry(self) -> None:
         """Someone waits for a leader, so this gate stands in no line for a place."""
         self._is_awaited = True
