@@ -78,6 +78,7 @@ LISTED = {
     ("core/appeals/proofs.py", PENDING): [
         ("a failed control begins the counts anew", "if since else order", "if False else order"),
         ("no result times a troubled proof", ">= BY_THE_CLOCK_FROM:", "< 0:"),
+        ("a deadly tree rests", "if len(tried) >= DEADLY_FROM and", "if False and"),
         ("long trouble costs few builds", "return SHARE_OF_AGE * (", "return 0 * ("),
     ],
     ("core/appeals/pending.py", PENDING): [

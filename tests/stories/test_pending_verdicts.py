@@ -10,7 +10,7 @@ from tollgate.base.errors import Conflict
 from tollgate.base.wording import FORCED_OFF, JOBS_EDITED
 from tollgate.core import records as r
 from tollgate.core.appeals.pending import OVERDUE_RUNS
-from tollgate.core.appeals.proofs import OUT_OF_TIME
+from tollgate.core.appeals.proofs import DEADLY_FROM, OUT_OF_TIME
 
 DAY = 86_400
 
@@ -234,6 +234,21 @@ def test_a_suite_that_merely_flakes_does_not_keep_the_proof_from_ending(begin):
     gate.is_down = lambda build: build in gate.builds("+-B")[3::5]
     lose_all_builds(gate)
     assert until_settled(gate, runs=20).confirmation == "confirmed"
+
+
+def test_a_tree_that_takes_its_workers_down_is_soon_tried_only_once_an_hour(gate):
+    def take_them_down():
+        for job in gate.workers.jobs:
+            if gate.world.state.builds[job.run.build].purpose == "proof":
+                gate.workers.restart(job.node)
+        gate.settle()
+
+    gate.each_tick = take_them_down
+    lose_all_builds(gate)
+    gate.goes_on(3000)
+    assert DEADLY_FROM <= len(gate.builds("+B")) < DEADLY_FROM + 5
+    gate.each_tick = lambda: None
+    assert until_settled(gate, runs=40).confirmation == "confirmed"
 
 
 def lose_all_builds(gate):

@@ -31,6 +31,8 @@ BY_THE_CLOCK_FROM = 2
 RECENT_CONTROLS = 8
 # They are also this share of the verdict's age apart, so that trouble of any length costs few builds.
 SHARE_OF_AGE = 0.005
+# A tree whose last so many builds were all lost may be taking workers down, so it is tried once in so long.
+DEADLY_FROM, DEADLY_REST_SECONDS = 20, 3600.0
 
 
 class Wanted(NamedTuple):
@@ -105,6 +107,11 @@ class PendingProof:
         return ONLY_SLOW if self._hung and controls.was_only_slow(state, self._hung[-1]) else ""
 
     def wanted(self, now: float, *, is_cramped: bool) -> Wanted:
+        tried = [b for b in self._later if b.purpose == "proof" and not b.live and b.state != "cancelled"]
+        if len(tried) >= DEADLY_FROM and all(each.state == "lost" for each in tried[-DEADLY_FROM:]):
+            last = tried[-1].planned_at
+            if last <= now < last + DEADLY_REST_SECONDS:
+                return Wanted([], last + DEADLY_REST_SECONDS)
         ended = [b for b in self._later if b.purpose == "proof_control" and b.state in ("passed", "failed")]
         if len(alike(ended, self._failures, self._state.flaky_tests)) >= BY_THE_CLOCK_FROM:
             return self._by_the_clock(now, ended[-RECENT_CONTROLS:])
