@@ -13,6 +13,7 @@ from tests.audit.story import Story
 from tollgate.audit import evidence
 from tollgate.audit.findings import CHECKS
 from tollgate.cli.main import main
+from tollgate.core.quarantine.model import version_of
 
 DOCTORED: list[tuple[str, Callable[[Story], None]]] = []
 
@@ -808,6 +809,38 @@ def queues_more_than_a_class_may_have(story):
 @caught_by("cap")
 def frees_an_ordinary_change_from_its_cap(story):
     in_a_class(story, cap=0)
+
+
+def quarantines(story, test, **order):
+    """Returns the version of the list."""
+    story.record("quarantined", order={"test": test, **order})
+    return version_of({test: order.get("files", [])})
+
+
+@caught_by("quarantine")
+def gives_a_build_a_list_that_has_ended(story):
+    version = quarantines(story, "a.py::test")
+    story.record("unquarantined", order={"test": "a.py::test"})
+    story.build(story.approve(), quarantine=version)
+
+
+@caught_by("quarantine")
+def excuses_a_test_whose_file_it_edits(story):
+    version, a = quarantines(story, "a.py::test"), story.approve({"a.py": "new"})
+    story.land(story.build(a, quarantine=version), a)
+
+
+@caught_by("quarantine")
+def excuses_a_test_that_an_edited_file_spells(story):
+    version, a = quarantines(story, "TestSum"), story.approve({"a_test.go": "func TestSum("})
+    story.land(story.build(a, quarantine=version), a)
+
+
+@caught_by("one-list")
+def fails_a_change_by_a_control_that_excused_the_test(story):
+    first = story.build(a := story.approve(), outcome="failed")
+    control = story.build(kind="main", subject=a, quarantine=quarantines(story, "TestSum"))
+    story.reject(a, first, control=control)
 
 
 @caught_by("short-rule")

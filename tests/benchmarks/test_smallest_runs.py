@@ -291,6 +291,11 @@ def test_failover():
     assert json.loads(last)["first_merge"] > 0
 
 
+def test_quarantine():
+    lines = run("quarantine", "--seeds=1", "--hours=0.1", "--way=quarantined", "--processes=1").splitlines()
+    assert [json.loads(line)["violations"] for line in lines] == [[], []]
+
+
 def test_classes():
     sizes = ("--hours=0.1", "--agents=100", "--cap=5", "--processes=1")
     assert json.loads(run("classes", *sizes))["people_unfinished"] == 0

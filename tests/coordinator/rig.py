@@ -201,6 +201,8 @@ class Farm:
     # By build: its tree, and whether that passes.
     running: dict[int, tuple[str, bool]] = field(default_factory=dict)
     starts: Counter[int] = field(default_factory=Counter)
+    # By build, the tests that it was told to excuse.
+    quarantined: dict[int, tuple[str, ...]] = field(default_factory=dict)
     # While set, no job ends.
     held: bool = False
     # The same for the rebuilds of failed trees alone. Once the farm is mended, every tree passes.
@@ -238,6 +240,7 @@ class FakePool:
 
     def dispatch(self, dispatch: Any, ticket: object) -> None:
         self._orders[dispatch.build] = dispatch.tree
+        self._farm.quarantined[dispatch.build] = dispatch.quarantined
 
     def release(self, build: int) -> None:
         self._orders.pop(build, None)

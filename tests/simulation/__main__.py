@@ -12,6 +12,7 @@ from tests.simulation.by_paths import ByPaths
 from tests.simulation.early_verdicts import EarlyVerdicts
 from tests.simulation.large_pool import LargePool
 from tests.simulation.moved_shards import MovedShards
+from tests.simulation.quarantines import Quarantines
 from tests.simulation.refusing_host import RefusingHost
 from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
 from tests.simulation.slow_origin import SlowOrigin
@@ -40,6 +41,7 @@ def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
 @click.option("--early", is_flag=True, help="Instead: with verdicts that come before their proofs.")
 @click.option("--paths", is_flag=True, help="Instead: with jobs that have `paths`.")
 @click.option("--tries", is_flag=True, help="Instead: amid try builds.")
+@click.option("--quarantine", is_flag=True, help="Instead: while an admin keeps editing the quarantine list.")
 def main(
     seeds: int,
     first: int,
@@ -53,6 +55,7 @@ def main(
     early: bool,
     paths: bool,
     tries: bool,
+    quarantine: bool,
 ) -> None:
     """Prints each seed that fails, then counts of what happened. A single run shows its traceback."""
     kind = LargePool if large else Simulation
@@ -60,6 +63,7 @@ def main(
     kind = RefusingHost if refusals else Appeals if appeals else kind
     kind = EarlyVerdicts if early else ByPaths if paths else kind
     kind = WithTries if tries else kind
+    kind = Quarantines if quarantine else kind
     runs = [(seed, policy, kind) for seed in range(first, first + seeds) for policy in policies]
     if len(runs) == 1:
         seen = simulate(*runs[0])

@@ -7,6 +7,7 @@ from tests.simulation.by_paths import ByPaths
 from tests.simulation.early_verdicts import EarlyVerdicts
 from tests.simulation.large_pool import LargePool, SmallestLargePool
 from tests.simulation.moved_shards import MovedShards
+from tests.simulation.quarantines import Quarantines
 from tests.simulation.refusing_host import RefusingHost
 from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
 from tests.simulation.with_tries import WithTries
@@ -65,6 +66,12 @@ def test_they_hold_in_a_large_pool(policy, first):
 @pytest.mark.parametrize("seed", [0, 1, 2, 35, 62])
 def test_they_hold_in_the_smallest_large_pool(policy, seed):
     assert simulate(seed, policy, SmallestLargePool)["landed"]
+
+
+@pytest.mark.parametrize("policy", ["scouted", "hostile"])
+def test_they_hold_while_the_quarantine_list_keeps_changing(policy):
+    seen = play(policy, 0, Quarantines, "--quarantine", seeds=12)
+    assert all(seen[each] for each in ("tests_withheld", "unquarantined", "upheld", "overturned"))
 
 
 @pytest.mark.parametrize("policy", ["scouted", "hostile"])

@@ -16,14 +16,30 @@ ISOLATED = Isolation()
 
 
 def shell_runner(
-    folder, command, isolation=ISOLATED, lease=60, kind="chain", focus=None, confinement=None, **job
+    folder,
+    command,
+    isolation=ISOLATED,
+    lease=60,
+    kind="chain",
+    focus=None,
+    confinement=None,
+    quarantined=(),
+    **job,
 ):
     worker = folder / "worker"
     (worker / "checkout").mkdir(parents=True, exist_ok=True)
     job = Job(command=f"export OUTSIDE={shlex.quote(str(folder))}; {command}", shards=3, **job)
     supply = Supply(Ticket("abc", "abc", "0", 0, base="def", kind=kind), None)
     assignment = Assignment(
-        build=7, attempt=1, tree="abc", supply=supply, job=job, shard=2, lease_seconds=lease, focus=focus
+        build=7,
+        attempt=1,
+        tree="abc",
+        supply=supply,
+        job=job,
+        shard=2,
+        lease_seconds=lease,
+        focus=focus,
+        quarantined=quarantined,
     )
     cache = ObjectCache(worker / "cache", None, None)
     sandbox = Sandbox(isolation, worker, folder / "tokens")

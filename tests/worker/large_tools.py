@@ -8,6 +8,7 @@ import pytest
 
 from tests.worker.jobs import run_to_the_end, shell_runner
 from tests.worker.test_named_tests import ask
+from tests.worker.test_quarantine import check_recipe, recipe
 from tests.worker.test_result_caches import assert_only_main_sees_an_outage
 from tests.worker.test_sandbox import home, output_of, write  # noqa: F401
 from tests.worker.test_tool_caches import check_that_each_job_gets_what_it_has_published, pack, registry  # noqa: F401
@@ -66,6 +67,22 @@ async def test_gradle_runs_only_the_classes_of_those_tests(tmp_path, monkeypatch
 async def test_bazel_runs_only_those_targets(tmp_path):
     command = "bazel --batch --output_user_root=$OUTSIDE/bazel test --spawn_strategy=local //..."
     await check(tmp_path, command, BAZEL, "bazel", "//:bad", "//:good", "//:new")
+
+
+@pytest.mark.parametrize("options", ["", "--configuration-cache --build-cache"])
+async def test_the_quarantine_recipe_for_gradle(tmp_path, monkeypatch, options):
+    (folder := tmp_path / "gradle").mkdir()
+    monkeypatch.setenv("GRADLE_USER_HOME", str(folder))
+    files = GRADLE | {"quarantine.gradle": recipe("Gradle", "groovy")}
+    command = recipe("Gradle").replace("gradle -I", f"gradle --offline {options} -I")
+    await check_recipe(tmp_path, command, files, "gradle", "BadTest > no", "SumTest > adds", "Gone > too")
+
+
+async def test_the_quarantine_recipe_for_bazel(tmp_path):
+    bazel = "bazel --batch --output_user_root=$OUTSIDE/bazel "
+    command = recipe("Bazel").replace("bazel ", bazel).replace(" test -k", " test --spawn_strategy=local -k")
+    files = BAZEL | {"BUILD": BAZEL["BUILD"] + 'script_test(name = "third", does = "true")'}
+    await check_recipe(tmp_path, command, files, "bazel", "//:bad", "//:good", "//:gone")
 
 
 CACHED_TASK = """tasks.register('t') {

@@ -11,6 +11,7 @@ from tollgate.audit.job_paths import check_landed_jobs
 from tollgate.audit.jobs_file import check_jobs_files
 from tollgate.audit.merge_checks import GONE, MergeChecks
 from tollgate.audit.origin import Commit, Origin
+from tollgate.audit.quarantine import check_excused_edits
 
 REWOUND = "someone rewound main"
 RESTORED = "the records were lost in a restore"
@@ -50,6 +51,7 @@ class GitChecks:
                 self._shape(merge, commit)
                 merges.append((merge, commit))
         check_jobs_files(self._evidence.git, [each for each, _ in merges], self._history, self._findings)
+        check_excused_edits(self._evidence.git, (each for each, _ in merges), self._history, self._findings)
         check_landed_jobs(self._evidence.git, (each for each, _ in merges), self._history, self._findings)
         with self._origin.with_second_parents(list(self._squashes())) as grafted:
             MergeChecks(self._origin, grafted, self._history, self._findings).run(merges)

@@ -79,6 +79,8 @@ class Build:
     skipped: frozenset[int] = frozenset()
     # The builds of its tree that ran the other jobs of an edit beside it.
     companions: list["Build"] = field(default_factory=list)
+    # The quarantined tests that it does not excuse.
+    withheld: list[Event] = field(default_factory=list)
     started: Event | None = None
     # Its `shard_moved` records.
     moves: list[Event] = field(default_factory=list)
@@ -95,6 +97,10 @@ class Build:
     @property
     def state(self) -> str:
         return self.endings[0]["state"] if self.endings else "running" if self.started else "waiting"
+
+    @property
+    def quarantine(self) -> str:
+        return str(self.planned.get("quarantine", ""))
 
     @property
     def landed_by_base(self) -> int:
@@ -166,6 +172,8 @@ class History:
         self.elections: list[tuple[int, int]] = []
         self.knows_terms = False
         self._laddered: dict[tuple[int | None, int | None], Candidate] = {}
+        # By version, each list of quarantined tests, with their named files.
+        self.quarantines: dict[str, dict[str, list[str]]] = {}
         self.merges: list[Merge] = []
         # Landings that were intended, and have no outcome yet.
         self.intents: dict[str, Event] = {}
@@ -368,6 +376,7 @@ class History:
         candidate = self.candidates.get(event["candidate"])
         build = Build(event, candidate, self.root, self.era, len(self.era.landed))
         self.builds[event["build"]] = build
+        build.withheld = event.get("withheld", [])
         purpose = event.get("purpose")
         if (beside := self.builds.get(event.get("beside", 0))) and beside.candidate is candidate:
             beside.companions.append(build)

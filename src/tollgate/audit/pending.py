@@ -216,6 +216,8 @@ class PendingChecks:
             failures.update(filter(has_failed, suspect.failures))
             alike = (each for each in earlier if each.runs_all_of(deciding))
             controls.update(each for each in alike if is_passed_control(each, suspect))
+            others = {each for each in failures | controls if each.quarantine != deciding.quarantine}
+            failures, controls = failures - others, controls - others
         return failures, controls
 
 

@@ -48,7 +48,8 @@ def check_proof(history: History, findings: Findings, verdict: Event, deciding: 
     elif not verdict.get("is_pending"):
         controls = history.controls.get((suspect.parent, suspect.change), ())
         passes = [each for each in controls if is_passed_control(each, suspect)]
-        is_enough = is_beyond_chance({*filter(has_failed, suspect.failures)}, passes)
+        failures = {b for b in suspect.failures if has_failed(b) and b.quarantine == deciding.quarantine}
+        is_enough = is_beyond_chance(failures, [b for b in passes if b.quarantine == deciding.quarantine])
         require(is_enough, "with too few failures, or too few passes without it")
 
 

@@ -11,6 +11,7 @@ from tollgate.audit.history import HUNG, OF_AN_APPEAL, Build, History, ended_by,
 from tollgate.audit.ladders import check_ladder
 from tollgate.audit.pending import PendingChecks, check_short_rule
 from tollgate.audit.proofs import check_proof
+from tollgate.audit.quarantine import QuarantineChecks
 from tollgate.base.errors import TollgateError
 
 PROBES = [("scout", purpose) for purpose in ("partner", *OF_AN_APPEAL)]
@@ -38,11 +39,13 @@ def replay(
     history.era.ignores_bases = history.trimmed and not selects_tests
     checker = _Checker(history, findings, [each for each in events if each.get("type") == "restored"])
     appeals, pending = AppealChecks(history, findings), PendingChecks(history, findings)
+    quarantine = QuarantineChecks(history, findings)
     for event in events:
         try:
             checker.check(event)
             appeals.check(event)
             pending.check(event)
+            quarantine.check(event)
             history.apply(event)
         except (KeyError, TypeError, IndexError) as error:
             raise TollgateError(

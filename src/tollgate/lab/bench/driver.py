@@ -14,7 +14,7 @@ from tollgate.audit.evidence import Event, Exchange, read_events
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.lab.bench.clock import Clock
 from tollgate.lab.bench.repository import Repository
-from tollgate.lab.workloads.workload import Approve, OutsidePush, Withdraw
+from tollgate.lab.workloads.workload import Approve, OutsidePush, Quarantine, Withdraw, file_path
 
 POLL_SECONDS = 0.1
 READERS = 32
@@ -140,6 +140,8 @@ class Driver:
                         group.create_task(self._withdraw(event))
                     case OutsidePush():
                         group.create_task(self._push(event))
+                    case Quarantine():
+                        group.create_task(self._quarantine(event, clock))
 
     async def _approve(self, approval: Approve) -> None:
         name = approval.id
@@ -166,6 +168,12 @@ class Driver:
                     await asyncio.sleep(POLL_SECONDS)
         self._record("push", push.id, sent_at, {"commit": commit}, 200, {})
         self._note(f"{push.id} was pushed past the gate")
+
+    async def _quarantine(self, event: Quarantine, clock: Clock) -> None:
+        until, files = time.time() + event.seconds / clock.speed, [file_path(*event.file)]
+        body = {"test": event.test, "reason": "the workload says so", "until": until, "files": files}
+        reply = await self._client.request("POST", "/v1/quarantine", body)
+        self._note(f"{event.test} is quarantined" if reply.status == 200 else reply.error)
 
     async def _play_admin(self) -> None:
         promoted = None

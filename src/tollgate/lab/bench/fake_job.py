@@ -18,7 +18,15 @@ from pygit2.enums import RepositoryOpenFlag
 
 from tollgate.lab.workloads.sickness import Spell, plan_spells, sickness_of
 from tollgate.lab.workloads.truth import Fate, Truth
-from tollgate.lab.workloads.workload import Approve, FlakeRate, Header, OutsidePush, Workload, marker_path
+from tollgate.lab.workloads.workload import (
+    Approve,
+    FlakeRate,
+    FlakyTest,
+    Header,
+    OutsidePush,
+    Workload,
+    marker_path,
+)
 from tollgate.worker.runner import Assignment, LogSink, Runner, Verdict
 
 FETCH_SECONDS = 30
@@ -36,6 +44,7 @@ class Script(msgspec.Struct, frozen=True, kw_only=True):
     approvals: list[Approve]
     pushes: list[OutsidePush]
     flake_rates: list[FlakeRate]
+    flaky_tests: list[FlakyTest] = []
     spells: list[Spell]
 
 
@@ -49,6 +58,7 @@ def write_script(workload: Workload, speed: float, began_at: float, machines: Co
         approvals=[commit for commit in commits if isinstance(commit, Approve)],
         pushes=[commit for commit in commits if isinstance(commit, OutsidePush)],
         flake_rates=[event for event in workload.events if isinstance(event, FlakeRate)],
+        flaky_tests=[event for event in workload.events if isinstance(event, FlakyTest)],
         spells=plan_spells(workload, machines),
     )
     return msgspec.json.encode(script)
@@ -90,7 +100,9 @@ class MarkerReader:
 
 class Oracle:
     def __init__(self, script: Script) -> None:
-        workload = Workload(script.header, (*script.approvals, *script.pushes, *script.flake_rates))
+        workload = Workload(
+            script.header, (*script.approvals, *script.pushes, *script.flake_rates, *script.flaky_tests)
+        )
         self._script = script
         self.speed = script.speed
         self.truth = Truth(workload)
@@ -101,7 +113,7 @@ class Oracle:
         now = (time.time() - self._script.began_at) * self.speed
         sickness = sickness_of(self._script.spells, given.machine, now)
         return self.truth.shard_fate(
-            changes, given.tree, given.attempt, given.shard, now, sickness, given.focus
+            changes, given.tree, given.attempt, given.shard, now, sickness, given.focus, given.quarantined
         )
 
 

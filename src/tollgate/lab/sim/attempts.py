@@ -166,6 +166,9 @@ class Attempt:
     outcomes: set[tuple[int, str]] = field(default_factory=set)
     # It stays void, though its path could land: a promotion was undone, or its merge was disowned.
     displaced: bool = False
+    # The quarantined tests of its list, each with its files, and those that its workers were told to excuse.
+    listed: frozenset[tuple[str, tuple[str, ...]]] = frozenset()
+    excuses: frozenset[str] = frozenset()
 
     @property
     def has_failed(self) -> bool:

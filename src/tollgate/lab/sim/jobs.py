@@ -149,7 +149,9 @@ class WorkloadJobs:
                 firing = self._origin.selected(firing, self._world.referee.diff(run.build, run.tree))
             self._latest = (
                 run,
-                self._truth.build_fates(firing, run.tree, run.attempt, run.started_at, sickness, run.focus),
+                self._truth.build_fates(
+                    firing, run.tree, run.attempt, run.started_at, sickness, run.focus, run.quarantined
+                ),
             )
         return self._latest[1]
 

@@ -44,7 +44,9 @@ class PendingReferee:
         change, path = deciding.path.last, deciding.path
         assert path.before is not None
         tries = [each for each in self._builds_of[path] if each.kind == "chain"]
-        ahead = (each for each in self._builds_of[path.before] if each.kind == "main")
+        ahead = [each for each in self._builds_of[path.before] if each.kind == "main"]
+        tries, ahead = ([b for b in builds if b.listed == deciding.listed] for builds in (tries, ahead))
+        tries = [each for each in tries if not each.started or each.excuses == deciding.excuses]
         return Pending(
             deciding, at, tries, [each for each in ahead if each.subject == change and each.is_whole]
         )

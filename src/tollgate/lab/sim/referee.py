@@ -19,6 +19,7 @@ from tollgate.lab.sim.front_referee import FrontReferee
 from tollgate.lab.sim.luck_referee import LuckReferee
 from tollgate.lab.sim.origin import Content, Origin
 from tollgate.lab.sim.pending_referee import Pending, PendingReferee
+from tollgate.lab.sim.quarantine_referee import QuarantineReferee
 from tollgate.lab.sim.side_referee import SideReferee
 from tollgate.lab.sim.workers import Run, Workers
 
@@ -88,6 +89,7 @@ class Referee:
         self._builds_of: dict[Path, list[Attempt]] = defaultdict(list)
         self._luck = LuckReferee(self._builds_of)
         self.pending = PendingReferee(self.builds, self._builds_of)
+        self._quarantine = QuarantineReferee(self._approvals, self.endings)
         # By failed change: main at its verdict.
         self._failed_on: dict[int, str] = {}
         # By candidate: those that put a failed change on an earlier main.
@@ -273,6 +275,11 @@ class Referee:
         for build in self.builds.values():
             build.displaced = self._is_void(build)
 
+    def _on_quarantined(self, record: Json) -> None:
+        self._quarantine.edited(record)
+
+    _on_unquarantined = _on_quarantined
+
     def _on_paused(self, record: Json) -> None:
         self._pauses[record["change"]] += 1
 
@@ -353,6 +360,7 @@ class Referee:
             promise(4, build.kind == "scout", f"build {id} may not name tests")
             build.focus, build.is_whole = tuple(focus["tests"]), False
         self._builds_of[path].append(build)
+        self._quarantine.planned(build, repeats_a_verdict=bool(probe))
         promise(4, probe or not self._is_void(build), f"build {id} was void from the start")
         if probe and build.purpose != "partner":
             build.is_uncached = record["is_uncached"]
@@ -385,6 +393,7 @@ class Referee:
         }
         is_one = len(self._runs(build)) == 1 and elsewhere <= set(self._movable_shards)
         promise(4, is_one, f"build {build.id} did not begin by one offer")
+        self._quarantine.started(build, self._runs(build)[0].quarantined)
 
     def _on_shard_moved(self, record: Json) -> None:
         build, shard, worker = self.builds[record["build"]], record["shard"], record["seat"]["worker"]
@@ -599,6 +608,7 @@ class Referee:
         self._end(record["change"], "failed")
         build = self.builds[record["build"]]
         self._failed_on[record["change"]] = record["main"]
+        self._quarantine.failed(record["change"], build)
         if record["is_pending"]:
             self.seen["failed early"] += 1
             self.pending.open[record["change"]] = self.pending.evidence(build, record["at"])
@@ -622,6 +632,8 @@ class Referee:
         if record["failures"]:
             promise(3, record["is_pending"], f"the short rule is the last word on change {id}")
             self.pending.check_short_rule(build, record, self._now)
+            for control in record["controls"]:
+                self._quarantine.check_alike(build, self.builds[control])
         elif build.has_failed:
             self._check_proof(build, record)
 
@@ -650,6 +662,7 @@ class Referee:
             is_control = passed in evidence.controls and self._holds_diff_of(passed, failed)
             promise(3, is_control, f"build {passed.id} is no control for {change}")
             promise(3, passed.state == "passed", f"the tests of {change} fail without it too")
+            self._quarantine.check_alike(evidence.deciding, passed)
         in_turn = first.ended < control.started and control.ended < build.started
         promise(3, in_turn, f"one outage may have failed both build {first.id} and build {build.id}")
         by_one_clock = last.planned_in == build.ended_in and last.planned_at + last.seconds >= build.ended_at

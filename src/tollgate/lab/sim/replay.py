@@ -34,7 +34,9 @@ from tollgate.lab.workloads.workload import (
     Event,
     Fault,
     FlakeRate,
+    FlakyTest,
     OutsidePush,
+    Quarantine,
     Withdraw,
     Workload,
     file_path,
@@ -162,7 +164,7 @@ class Simulation:
         self.door, self._caps = Door(self.world, config.classes, self._enter), CapReferee(config.classes)
         self._begin_term()
         for event in workload.events:
-            if not isinstance(event, FlakeRate):
+            if not isinstance(event, FlakeRate | FlakyTest):
                 self._at(self._heard_at(event), partial(self._play, event))
 
     @property
@@ -381,6 +383,8 @@ class Simulation:
                 self.endings[event.id] = Ending(state="withdrawn", at=self.now)
             case Approve():
                 self.door.arrive(event)
+            case Quarantine():
+                world.quarantine(event.test, file_path(*event.file), event.seconds)
             case Withdraw() if event.id not in self.ids:
                 never_sent = self.door.give_up(event.id)
                 self.endings |= dict.fromkeys(never_sent, Ending(state="withdrawn", at=self.now))

@@ -30,6 +30,7 @@ class Run:
     told: set[tuple[int, Outcome]] = field(default_factory=set)
     aborted_on: set[str] = field(default_factory=set)
     focus: Focus | None = None
+    quarantined: tuple[str, ...] = ()
     # The tests that its jobs confirmed.
     confirmed: tuple[str, ...] = ()
 
@@ -157,6 +158,7 @@ class Workers:
         runs.append(
             Run(held.build, held.tree, order.attempt, shards, seats, self._clock(), focus=order.focus)
         )
+        runs[-1].quarantined = order.quarantined
         return runs[-1]
 
     def _start(self, node: Node, order: Start, run: Run) -> None:

@@ -36,6 +36,7 @@ from tollgate.core.model import (
 )
 from tollgate.core.outcomes import ShardOutcome
 from tollgate.core.policy import MakePolicy
+from tollgate.core.quarantine.model import QuarantinedTest
 from tollgate.core.records import Record, encode_record, record_decoder
 from tollgate.core.requests import queued_as, same_approval
 from tollgate.core.scopes import Called
@@ -44,6 +45,7 @@ from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.core.verdicts.passes_owed import NOTHING_OWED
 from tollgate.lab.sim.attempts import promise
 from tollgate.lab.sim.origin import DECLINED, Fence, Origin
+from tollgate.lab.sim.quarantined import QuarantinedTests
 from tollgate.lab.sim.referee import Referee, Terms
 from tollgate.lab.sim.workers import Node, Workers
 from tollgate.packs.ticket import Ticket
@@ -64,6 +66,7 @@ class Leader:
     def __init__(self, config: Config, gate: Gate, workers: Workers, clock: Callable[[], float]) -> None:
         self.gate, self.epoch = gate, gate.state.epoch
         self.merges: list[int] = []
+        self.quarantined = QuarantinedTests(gate)
         self.to_list: list[int] = []
         self.side_builds: list[int] = []
         self.to_scope: list[Scope] = []
@@ -89,7 +92,7 @@ class Leader:
                 self.to_scope.append(effect)
             case Dispatch():
                 self.unreleased.add(effect.build)
-                self.scheduler.dispatch(effect, NO_TICKET)
+                self.scheduler.dispatch(self.quarantined.given_to(self._clock(), effect), NO_TICKET)
             case Release():
                 self.unreleased.discard(effect.build)
                 self.scheduler.release(effect.build)
@@ -254,10 +257,7 @@ class World:
         ready = leader.gate.step(self.now)
         if ready.policy_error and not isinstance(ready.policy_error, self.tolerated):
             raise ready.policy_error
-        for record in ready.records[: keep(len(ready.records)) if keep else None]:
-            self.log.append(encode_record(record))
-            self.referee.stored(self.log[-1])
-            self.on_record(record)
+        self._store(ready.records[: keep(len(ready.records)) if keep else None])
         if keep:
             self.elect()
             return
@@ -268,12 +268,23 @@ class World:
         leader.scheduler.reconciler.acknowledge(leader.scheduler.reconciler.take_results())
         for effect in ready.effects:
             leader.act(effect)
+        while leader.quarantined.has_written:
+            leader.quarantined.has_written, (records, effects) = False, leader.gate.take_output()
+            self._store(records)
+            for effect in effects:
+                leader.act(effect)
         while leader.to_list:
             id, leader.wake_at = leader.to_list.pop(), self.time
             self.gate.landed_listed(self.now, id, self._landed_since_fork(self.change(id)))
         while leader.to_scope and self.scopes_at_once:
             self.scope(leader.to_scope.pop(0))
         leader.send_orders()
+
+    def _store(self, records: Sequence[Record]) -> None:
+        for record in records:
+            self.log.append(encode_record(record))
+            self.referee.stored(self.log[-1])
+            self.on_record(record)
 
     def _compare_queues(self) -> None:
         promise(2, self.state.queue == self.referee.queue, "the queue is not what the record says")
@@ -376,6 +387,12 @@ class World:
             needs=tuple(id for id in parents.values() if id and self.change(id).state != "merged"),
         )
         return in_place_of(failed, approval)
+
+    def quarantine(self, test: str, file: str, seconds: float) -> None:
+        order = QuarantinedTest(
+            test=test, reason="flaky", since=self.now, until=self.now + seconds, files=(file,)
+        )
+        self.gate.requests.quarantine(self.now, order)
 
     def withdraw(self, id: int) -> None:
         id = self.change(id).retried_as or id

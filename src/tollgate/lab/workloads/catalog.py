@@ -6,6 +6,7 @@ from typing import Any
 
 from tollgate.base.errors import TollgateError
 from tollgate.lab.workloads.everyday import EverydayRecipe, short_outages, spot_machines, trouble_at_the_peak
+from tollgate.lab.workloads.flaky_day import FlakyDayRecipe
 from tollgate.lab.workloads.hard import HardRecipe, bad_push_and_revert, flake_storm
 from tollgate.lab.workloads.swarm import SwarmRecipe
 from tollgate.lab.workloads.tidy import Recipe
@@ -25,7 +26,7 @@ from tollgate.lab.workloads.workload import (
     read_workload,
 )
 
-AnyRecipe = SwarmRecipe | Recipe | FieldRecipe | MixedRecipe | HardRecipe | EverydayRecipe
+AnyRecipe = FlakyDayRecipe | SwarmRecipe | Recipe | FieldRecipe | MixedRecipe | HardRecipe | EverydayRecipe
 
 
 def generate(name: str, seed: int = 1) -> Workload:
@@ -77,6 +78,7 @@ _PEAK = Recipe("six hours at 350 approvals an hour", ((6, 350),))
 _MESSY: dict[str, Any] = {"stacked": 0.08, "withdrawn": 0.01}
 _UNEVEN = {"run_spread": 0.1}
 _FIELD = FieldRecipe("an untidy seven-hour day: a spike, stacks, pairs, needs and withdrawals")
+_FIELD_DAY = replace(_FIELD, drawn_as="field")
 _REAL = replace(
     _FIELD,
     about="field, with compile errors, stragglers, and failures that move in time",
@@ -209,6 +211,10 @@ RECIPES: dict[str, AnyRecipe] = {
         about="field's own approvals, with the faults of peak-faults",
         script=_FAULTS,
         drawn_as="field",
+    ),
+    "field-flaky": FlakyDayRecipe("field's own day, and one test fails 10% of builds", _FIELD_DAY),
+    "field-quarantined": FlakyDayRecipe(
+        "field-flaky, with that test quarantined", _FIELD_DAY, quarantined_at=0
     ),
     "field-triple": replace(_FIELD, about="four hours of field at 1,050 an hour", traffic=((4, 1050),)),
     "field-tenfold": replace(

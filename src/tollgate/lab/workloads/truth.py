@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from tollgate.base.errors import TollgateError
 from tollgate.core.model import Focus
-from tollgate.lab.workloads.workload import Defect, FlakeRate, Sickness, Workload
+from tollgate.lab.workloads.workload import Defect, FlakeRate, FlakyTest, Sickness, Workload
 from tollgate.lab.workloads.zipf import Zipf
 
 # How many times as long a straggler takes, at least and at most, and a job on a slow machine.
@@ -73,6 +73,7 @@ class Truth:
         ]
         self._rates = [FlakeRate(at=0, rate=self.header.flake_rate)]
         self._rates += [event for event in workload.events if isinstance(event, FlakeRate)]
+        self._often = [event for event in workload.events if isinstance(event, FlakyTest)]
         self.output_seconds = OUTPUT_EVERY * self.header.run_seconds
         self._flaky_tests = Zipf(self.header.flaky_tests, 1.0)
 
@@ -95,9 +96,10 @@ class Truth:
         started_at: float,
         sickness: Collection[Sickness] = (),
         focus: Focus | None = None,
+        excused: Container[str] = (),
     ) -> Fate:
         firing = self.firing(changes)
-        return self.build_fates(firing, tree, attempt, started_at, {shard: sickness}, focus)[shard]
+        return self.build_fates(firing, tree, attempt, started_at, {shard: sickness}, focus, excused)[shard]
 
     def build_fates(
         self,
@@ -107,13 +109,16 @@ class Truth:
         started_at: float,
         sickness: Mapping[int, Collection[Sickness]] | None = None,
         focus: Focus | None = None,
+        excused: Container[str] = (),
     ) -> list[Fate]:
         """The fate of each shard of one attempt.
 
         `started_at` only picks the flake rate. `sickness` is that of each shard's machine.
         A job with no `rerun_minutes` ignores the `focus`.
+        Of the `excused` tests, it excuses the failures of those that an event has made flaky.
         """
         sickness = sickness or {}
+        firing = [*firing, *self._flaking(tree, attempt, started_at, excused)] if self._often else firing
         if not (focus and self.header.rerun_minutes):
             return self._whole_fates(firing, tree, attempt, started_at, sickness)
         shards = range(self.header.shards)
@@ -125,6 +130,13 @@ class Truth:
                 first = self._short(firing, tree, attempt, own, sickness.get(shard, ()))
                 fates[shard] = self._in_turn(first, fates[shard])
         return fates
+
+    def _flaking(self, tree: str, attempt: int, at: float, excused: Container[str]) -> Iterable[OwnedDefect]:
+        """Each fails this attempt as a defect of nobody's would. The draws leave all others as they were."""
+        for test, rate in {each.test: each.rate for each in self._often if each.at <= max(at, 0)}.items():
+            fails, when = self._draws(f"{tree} {attempt} often {test}", 2)
+            if fails < rate and test not in excused:
+                yield OwnedDefect("", Defect(test=test, at=self.header.flake_at or 1 - when))
 
     def _short(
         self,

@@ -139,13 +139,31 @@ class FlakeRate(Line, frozen=True, kw_only=True):
     rate: Share = field(name="flake_rate")
 
 
-Event = Approve | Withdraw | OutsidePush | Fault | FlakeRate
+class FlakyTest(Line, frozen=True, kw_only=True):
+    """From then on this test of main fails that share of all builds, on top of any other flakes."""
+
+    at: Time
+    test: Annotated[str, Meta(min_length=1, max_length=300)] = field(name="flaky_test")
+    rate: Share
+
+
+class Quarantine(Line, frozen=True, kw_only=True):
+    at: Time
+    test: Annotated[str, Meta(min_length=1, max_length=300)] = field(name="quarantine")
+    # The component and the file that define it.
+    file: tuple[Index, Index]
+    seconds: Annotated[float, Meta(gt=0, le=1e9)] = field(default=14 * 24 * HOUR, name="for")
+
+
+Event = Approve | Withdraw | OutsidePush | Fault | FlakeRate | FlakyTest | Quarantine
 EVENT_TYPES: dict[str, type[Event]] = {
     "approve": Approve,
     "withdraw": Withdraw,
     "push": OutsidePush,
     "fault": Fault,
     "flake_rate": FlakeRate,
+    "flaky_test": FlakyTest,
+    "quarantine": Quarantine,
 }
 
 

@@ -5,6 +5,7 @@ an entry point. Unlike an option in PYTEST_ADDOPTS, that breaks nothing when a j
 nothing to `--collect-only`.
 """
 
+import contextlib
 import os
 import sys
 import time
@@ -53,10 +54,13 @@ def pytest_configure(config: Any) -> None:
 
 def _say(config: Any, outcome: str, test: str) -> None:
     terminal = config.pluginmanager.getplugin("terminalreporter")
+    # A subtest is reported while output is being captured. Before release 7, a pause would begin a capture.
+    capture = hasattr(pytest, "version_tuple") and config.pluginmanager.getplugin("capturemanager")
     if terminal:
-        # A row of dots may be unfinished, and the output may be a pipe.
-        terminal.write("\n[tollgate] " + outcome + " " + test + "\n")
-        sys.stdout.flush()
+        with getattr(capture, "global_and_fixture_disabled", contextlib.ExitStack)():
+            # A row of dots may be unfinished, and the output may be a pipe.
+            terminal.write("\n[tollgate] " + outcome + " " + test + "\n")
+            sys.stdout.flush()
 
 
 class FailurePrinter:

@@ -1,0 +1,36 @@
+"""The checks that keep a quarantine from excusing too much, and from mixing the builds of a proof."""
+
+from tests.mutations.mutation import Mutation
+
+STORIES, LEADER = "tests/stories/test_quarantine.py", "tests/coordinator/test_quarantine.py"
+WORKER, AUDIT = "tests/worker/test_quarantine.py", "tests/audit/test_checks.py"
+
+LISTED = {
+    ("core/quarantine/lists.py", STORIES): [
+        ("a proof has today's list", "build.quarantine != state.quarantine.version", "False"),
+        ("a landed edit outdates a build", "return not build.withheld or all(", "return True or all("),
+        ("a pending proof has its verdict's list", "build.quarantine != appeal.quarantine", "False"),
+    ],
+    ("core/appeals/rebuilds.py", STORIES): [
+        ("a lost list is not replaced", "not state.quarantine.knows(appeal.quarantine)", "False"),
+    ],
+    ("core/appeals/apply_appeals.py", STORIES): [
+        ("a rebuild has its verdict's list", "= verdict.quarantine, verdict.withheld", '= "", ()'),
+    ],
+    ("coordinator/merging/quarantined.py", LEADER): [
+        ("the edits ahead count", "editors | more if more else editors", "more"),
+        ("the old content counts", "[each.old, each.new]", "[each.new]"),
+        ("an unread file counts", "return set(self._owners.found_by_content)", "return set()"),
+        ("a lost file counts", "for test in edits.lost_on(main)}", "for test in ()}"),
+    ],
+    ("worker/shell/pytest_plugin.py", WORKER): [
+        ("no teardown is excused", 'report.when != "teardown"', "True"),
+        ("no link is excused", "and _is_at_its_path(item)", ""),
+    ],
+    ("audit/quarantine.py", AUDIT): [
+        ("an excused edit is audited", '"quarantine", not edited,', '"quarantine", True,'),
+        ("a proof's list is audited", '"one-list", is_one,', '"one-list", True,'),
+    ],
+}
+
+MUTATIONS = {Mutation(file, *check): [suite] for (file, suite), checks in LISTED.items() for check in checks}

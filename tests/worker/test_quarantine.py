@@ -1,0 +1,115 @@
+"""A job is given the quarantined tests, and real pytest and Go excuse those and no others."""
+
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.worker.jobs import run_to_the_end, shell_runner
+from tests.worker.test_presets import PYTEST
+from tests.worker.test_result_caches import compiled, home  # noqa: F401
+from tollgate.worker.runner import Verdict
+
+MANUAL = (Path(__file__).parents[2] / "docs/quarantine.md").read_text()
+PYTHON = """
+import unittest, pytest
+def test_good(): pass
+def test_bad(): assert not "the reason"
+def test_bad_too(): assert False
+@pytest.mark.parametrize("n", [1, 2])
+def test_many(n): assert n == 1
+@pytest.fixture
+def unready(): raise OSError
+def test_unready(unready): pass
+class TestOld(unittest.TestCase):
+    def test_parts(self):
+        with self.subTest(1): self.fail()
+"""
+FAILING = ("test_bad", "test_bad_too", "test_many", "test_unready", "TestOld")
+GO = """package a
+import "testing"
+func TestGood(t *testing.T) {}
+func TestBad(t *testing.T) { t.Run("part", func(t *testing.T) { t.Fatal("no") }) }
+"""
+
+
+async def run(folder, command, files, *quarantined, **job):
+    runner, named = shell_runner(folder, command, quarantined=quarantined, **job), []
+    for name, text in files.items():
+        (path := runner.workspace.checkout / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+    runner.report_failure = named.append
+    return *await run_to_the_end(runner), named
+
+
+def recipe(tool, language="sh"):
+    return re.search(rf"(?s)### {tool}\n.*?```{language}\n(.*?)```", MANUAL)[1]
+
+
+async def check_recipe(folder, command, files, tool, bad, good, gone):
+    for listed in [], [good, gone, "$(false) .*"]:
+        verdict, output, _ = await run(folder, command, files, *listed, test_output=tool)
+        assert (verdict.passed, verdict.test) == (False, bad), output
+    # Later runs find the caches of earlier ones.
+    for listed, fared in ([bad, gone], ((), (0,))), ([good, bad], ((0,), (1,))), ([good, bad], ((0,), (1,))):
+        verdict, output, named = await run(folder, command, files, *listed, test_output=tool)
+        assert (verdict, named) == (Verdict(True, None, (), *fared), []), output
+    verdict, output, _ = await run(folder, command, files, test_output=tool)
+    assert (verdict.passed, verdict.test) == (False, bad), output
+
+
+@pytest.mark.parametrize("names", [(), ("a b", "$(touch x) 'é'")])
+async def test_any_job_finds_the_names_in_a_file_and_may_tell_how_they_fared(tmp_path, names):
+    command = (
+        """test -f "$TOLLGATE_QUARANTINE" && sed '1s/^/[tollgate] PASSED /; 2s/^/[tollgate] EXCUSED /' """
+    )
+    verdict, output, _ = await run(tmp_path, f'{command} "$TOLLGATE_QUARANTINE"', {}, *names)
+    assert verdict == (Verdict(True, None, (), (0,), (1,)) if names else Verdict(True)), output
+
+
+async def test_the_exit_status_decides_if_a_job_ignores_the_list(tmp_path):
+    command = "echo '--- FAIL: TestBad'; exit 1"
+    verdict, _, _ = await run(tmp_path, command, {}, "TestBad", test_output="go")
+    assert verdict == Verdict(False, "TestBad", (), (), (0,))
+
+
+@pytest.mark.parametrize(("options", "tool"), [("-x", None), ("-n 2", "pytest"), ("-v", "pytest")])
+async def test_pytest_runs_them_and_passes_with_no_edit_of_the_job(tmp_path, options, tool):
+    names = [f"test_a.py::{each}" for each in ("test_good", *FAILING, "test_gone")]
+    job = {"test_output": tool, "failure_pattern": "^FAILED"}
+    verdict, output, named = await run(tmp_path, f"{PYTEST} {options}", {"test_a.py": PYTHON}, *names, **job)
+    assert (verdict, named) == (Verdict(True, None, (), (0,), (1, 2, 3, 4, 5)), []), output
+    assert "the reason" in output
+
+
+@pytest.mark.parametrize("left_out", FAILING)
+async def test_pytest_excuses_no_other_test(tmp_path, left_out):
+    names = [f"test_a.py::{each}" for each in (*FAILING, "test_many[1]") if each != left_out]
+    verdict, output, _ = await run(tmp_path, PYTEST, {"test_a.py": PYTHON}, *names, test_output="pytest")
+    assert not verdict.passed and verdict.test.startswith(f"test_a.py::{left_out}"), output
+
+
+SHARED = (
+    "import pytest\n@pytest.fixture(scope='session', autouse=True)\ndef shared():\n yield\n raise OSError"
+)
+
+
+@pytest.mark.parametrize(
+    ("before", "files"),
+    [
+        ("", {"test_a.py": "import absent"}),
+        ("", {"test_a.py": "def test(): pass", "conftest.py": SHARED}),
+        ("ln -s other.py test_a.py; ", {"other.py": "def test(): assert False"}),
+    ],
+    ids=["an import", "a shared teardown", "a link"],
+)
+async def test_pytest_excuses_nothing_that_may_hide_another_break(tmp_path, before, files):
+    verdict, output, _ = await run(tmp_path, before + PYTEST, files, "test_a.py")
+    assert not verdict.passed, output
+
+
+async def test_the_recipe_for_go(tmp_path, home, compiled):  # noqa: F811
+    shutil.copytree(compiled, home / ".cache/go-build")
+    files = {"go.mod": "module m/a\ngo 1.20\n", "a_test.go": GO}
+    await check_recipe(tmp_path, recipe("Go"), files, "go", "TestBad", "TestGood", "TestGone")
