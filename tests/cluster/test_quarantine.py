@@ -38,3 +38,30 @@ def test_a_quarantine_excuses_its_test_and_nothing_else_through_a_failover(gate,
     gate.cli("quarantine", "remove", TEST)
     assert gate.json("quarantine", "list") == []
     assert "is not quarantined" in gate.refusal("quarantine", "remove", TEST)
+
+
+def test_each_gate_has_its_own_list_and_a_try_gets_it_too(gate, project):
+    project.git("push", "origin", "HEAD:refs/heads/release")
+    gate.job = 'test ! -e flaky || grep -x TestNet "$TOLLGATE_QUARANTINE"'
+    gate.up("--workers", 2, settings='[[gates]]\nname = "rel"\nbranch = "release"\n')
+    flaky = project.branch("flaky")
+
+    gate.cli(
+        "quarantine",
+        "add",
+        "TestNet",
+        "--reason",
+        "Times out",
+        "--until",
+        "2100-01-01T00:00Z",
+        "--gate",
+        "rel",
+    )
+
+    assert gate.json("quarantine", "list") == []
+    assert [each["until"] for each in gate.json("quarantine", "list", "--gate", "rel")] == [4102444800]
+    gate.cli("try", flaky, "--wait", status=1)
+    gate.cli("try", flaky, "--wait", "--gate", "rel")
+    gate.cli("try", project.branch("edit", {"flaky": "func TestNet("}), "--wait", "--gate", "rel", status=1)
+    gate.cli("approve", flaky, "--wait", "--gate", "rel")
+    assert gate.json("audit", "--gate", "rel")["checked"]["quarantine"]

@@ -103,6 +103,7 @@ async def test_a_test_that_flakes_in_a_changes_controls_is_listed(history):
             gate.passes(run)
     (flake,) = (await history(gate).flakes(10)).flakes
     assert (flake.test, flake.proven, flake.failures, flake.wasted_runs) == ("test_clock", True, 1, 1)
+    assert flake.wait_seconds >= 100
 
 
 async def test_a_retry_that_merges_on_a_newer_main_shows_no_flake(history):

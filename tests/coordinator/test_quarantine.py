@@ -72,8 +72,9 @@ async def withheld(site, commit):
 @pytest.mark.parametrize(
     ("edit", "tests"),
     [
-        ({"api/tests/test_ab.py": "def test_b(): pass", "net/dialler/a": "Sum"}, []),
+        ({"api/tests/test_ab.py": "def test_bc(): pass", "net/dialler/a": "Sum"}, []),
         ({"api/tests/test_a.py": "pass"}, [PYTEST]),
+        ({"base.py": "def test_b(self): pass"}, [PYTEST]),
         ({"sum/all_test.go": "It no longer spells the name."}, [GO]),
         ({"new/a_test.go": "func TestSum("}, [GO]),
         ({"java/Checks.kt": None}, [GRADLE]),
@@ -95,7 +96,7 @@ async def test_an_edit_that_is_too_large_to_read_counts_for_each_test_that_it_ma
     site, start, monkeypatch
 ):
     monkeypatch.setattr(quarantined, "MOST_READ_BYTES", 10)
-    assert await withheld(site, site.host.commit(start, {"large": LINES})) == set(TESTS) - {PYTEST}
+    assert await withheld(site, site.host.commit(start, {"large": LINES})) == set(TESTS)
 
 
 async def test_an_edit_is_found_in_a_file_that_main_has_moved_since(site):
@@ -127,6 +128,14 @@ async def test_a_named_file_narrows_a_wide_rule_and_must_be_on_main(site, start)
     await add(site, OTHER, files=("./web/",))
     assert await withheld(site, site.host.commit(start, {"docs": "login works"})) == set()
     assert await withheld(site, site.host.commit(start, {"web/b.js": ""})) == {OTHER}
+
+
+async def test_a_namesake_does_not_count_if_main_shows_where_a_python_test_is_defined(site, start):
+    await add(site, exact := "api/tests/test_a.py::test_b")
+    change = await site.approve(site.host.commit(start, {"test_c.py": "def test_b(): pass"}))
+    builds = site.current.leader.engine.state.changes[change.id].builds
+    await until(lambda: builds and builds[0] in site.farm.quarantined)
+    assert {exact, PYTEST} & {*site.farm.quarantined[builds[0]]} == {exact}
 
 
 async def test_a_test_whose_named_file_has_left_main_is_never_excused(site, start):
@@ -192,10 +201,13 @@ def test_a_bad_order_is_refused(fields):
 @pytest.mark.parametrize(
     ("test", "words"),
     [
-        ("../a/./test_b.py::C::test_d[e.py]", "a/test_b.py in any folder"),
-        ("TestSum/part", "any file that spells TestSum"),
-        ("com.example.Foo::bar", "any file that spells com or example or foo or bar"),
-        ("//:sum", "any file at all and any file that spells sum"),
+        (
+            "../a/./test_b.py::C::test_d[e.py]",
+            "a/test_b.py in any folder, or any file that spells `def test_d(`",
+        ),
+        ("TestSum/part", "any file that spells `TestSum`"),
+        ("com.example.Foo::bar", "any file that spells `com` or `example` or `foo` or `bar`"),
+        ("//:sum", "any file at all, or any file that spells `sum`"),
         ("12", "any file at all"),
     ],
 )

@@ -91,6 +91,11 @@ WITH fallout AS (
             -- The flake failed the change, which then waited for its retry.
             (SELECT min(started_at) FROM builds WHERE state = 'passed' AND tree = f.tree AND base = f.base),
             f.started_at
+        ) - f.started_at) + max(0, coalesce(
+            -- A control's flake puts its suspect's verdict off, unless a copy has passed beside it.
+            (SELECT min(started_at) FROM builds
+                WHERE state = 'passed' AND subject = f.subject AND ended_at > f.ended_at),
+            f.started_at
         ) - f.started_at) AS wait,
         first_value(f.change) OVER (PARTITION BY f.test ORDER BY f.change IS NULL, f.id) AS since_change
     FROM flaked AS f LEFT JOIN fallout AS o USING (id, test)

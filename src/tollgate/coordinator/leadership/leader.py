@@ -292,7 +292,7 @@ class Leader:
             engine,
             guard,
             history,
-            self._quarantined.missing_on_main,
+            self._quarantined,
             commands.require_orders,
             bool(config.ci),
         )

@@ -17,7 +17,7 @@ from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Candidate
 from tollgate.core.quarantine.lists import still_holds
 from tollgate.core.quarantine.model import Withheld
-from tollgate.core.quarantine.own_files import Owners
+from tollgate.core.quarantine.own_files import Owners, OwnFiles
 from tollgate.git.merge.folders import Folders
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.objects import Objects
@@ -117,6 +117,15 @@ class QuarantinedTests:
         if paths and not self._assembler.main:
             return None
         return missing_from(self._mirror.objects, self._main_tree(), paths) if paths else []
+
+    def defining_file(self, test: str) -> tuple[str, ...]:
+        """The one that its name gives, if main shows that it is defined there. Namesakes then don't count."""
+        own, objects = OwnFiles.of(test, ()), self._mirror.objects
+        if not (own.anywhere and own.anywhere.endswith(".py") and own.words and self._assembler.main):
+            return ()
+        entry = Folders(objects, bytes.fromhex(self._main_tree())).entry(own.anywhere.encode())
+        is_readable = stat.S_ISREG(entry.mode) and objects.size_of(entry.id) <= MOST_READ_BYTES
+        return (own.anywhere,) if is_readable and own.words[0].encode() in objects.read(entry.id) else ()
 
     def _edits_for(self, version: str) -> Edits:
         edits = self._edits.pop(version, None)

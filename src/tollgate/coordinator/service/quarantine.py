@@ -19,6 +19,7 @@ from tollgate.base.errors import Conflict, TollgateError
 from tollgate.base.wording import listed
 from tollgate.coordinator.history.catalog import UNNAMED_TEST
 from tollgate.coordinator.history.service import HistoryQueries
+from tollgate.coordinator.merging.quarantined import QuarantinedTests
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.quarantine.model import QuarantinedTest, Runs
@@ -67,8 +68,7 @@ class Quarantines:
     _engine: Engine
     _guard: AnswerGuard
     _history: HistoryQueries
-    # Returns those of the paths that main lacks, or None if main is not known.
-    _missing_on_main: Callable[[tuple[str, ...]], list[str] | None]
+    _main: QuarantinedTests
     _require_orders: Callable[[], Awaitable[None]]
     _is_under_ci: bool
 
@@ -78,7 +78,7 @@ class Quarantines:
                 raise Conflict(NOT_UNDER_CI)
             if request.test == UNNAMED_TEST:
                 raise TollgateError("that stands for failures with no name: set the job's `test_output`")
-            if missing := self._missing_on_main(request.paths):
+            if missing := self._main.missing_on_main(request.paths):
                 raise Conflict(f"main has no file or folder {listed(missing)}: give paths from its root")
             now = self._engine.now.time_of_day()
             until = usual_expiry(now) if request.expiry is None else request.expiry
@@ -88,7 +88,7 @@ class Quarantines:
                 by=by.name,
                 since=now,
                 until=until,
-                files=request.paths,
+                files=request.paths or self._main.defining_file(request.test),
             )
             self._engine.request(Requests.quarantine, order)
             await self._require_orders()
@@ -108,7 +108,7 @@ class Quarantines:
         quarantine = self._engine.state.quarantine
         tests = [describe(order, quarantine.runs[test]) for test, order in sorted(quarantine.tests.items())]
         for each in tests:
-            if missing := self._missing_on_main(each.files):
+            if missing := self._main.missing_on_main(each.files):
                 each.missing_files, each.summary = missing, f"not excused, since main lacks {listed(missing)}"
         refusal = NOT_UNDER_CI if self._is_under_ci else None
         return QuarantineView(tests=tests, version=quarantine.version, refusal=refusal)

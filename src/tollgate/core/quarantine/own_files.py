@@ -1,20 +1,19 @@
 """Says which files may define a quarantined test. Where its name leaves that open, all candidates count.
 
     the name                      its own files
-    tests/test_a.py::test_b       each whose path ends with tests/test_a.py
+    tests/test_a.py::test_b       each whose path ends with tests/test_a.py, and each that has `def test_b(`
     TestSum                       each that spells TestSum, in its path or its content
     SumTest > adds                each that spells SumTest
     //pkg:sum_test                all in a folder named pkg, and each that spells sum_test
     any other                     each that spells any of its words, in any case
 
-An admin's `files` count too. They take the place of the two wide rules: the folder, and any of the words.
+An order's `files` count too. They take the place of the wide rules: the `def`, the folder, and any word.
 """
 
 import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from tollgate.base.wording import listed
 from tollgate.core.quarantine.model import Listing
 
 _PYTEST = re.compile(r"([^:\[]+\.py)(::.*)?")
@@ -36,7 +35,10 @@ class OwnFiles(NamedTuple):
     @staticmethod
     def of(test: str, files: tuple[str, ...]) -> "OwnFiles":
         if match := _PYTEST.fullmatch(test):
-            return OwnFiles(files, _below_any_dots(match[1]))
+            # It may be inherited or imported from another file.
+            function = (match[2] or "").partition("[")[0].rpartition("::")[2]
+            words = (f"def {function}(",) if function[:1].islower() and not files else ()
+            return OwnFiles(files, _below_any_dots(match[1]), words)
         if match := _GO.fullmatch(test) or _GRADLE.fullmatch(test):
             return OwnFiles(files, words=(match[1],))
         if match := _BAZEL.fullmatch(test):
@@ -45,18 +47,18 @@ class OwnFiles(NamedTuple):
         if files:
             return OwnFiles(files)
         # A name may be joined from several strings, or have its words joined in another way.
-        words = dict.fromkeys(each.lower() for each in _WORD.findall(test))
-        if telling := tuple(each for each in words if each not in _IN_MOST_FILES) or tuple(words):
+        pieces = dict.fromkeys(each.lower() for each in _WORD.findall(test))
+        if telling := tuple(each for each in pieces if each not in _IN_MOST_FILES) or tuple(pieces):
             return OwnFiles((), words=telling, ignores_case=True)
         return OwnFiles((), "")
 
     def __str__(self) -> str:
-        parts = [*self.named]
+        parts = [each for each in self.named if each != self.anywhere]
         if self.anywhere is not None:
             parts.append(f"{self.anywhere} in any folder" if self.anywhere else "any file at all")
         if self.words:
-            parts.append(f"any file that spells {' or '.join(self.words)}")
-        return listed(parts)
+            parts.append("any file that spells " + " or ".join(f"`{word}`" for word in self.words))
+        return ", or ".join(parts)
 
 
 class Owners:
