@@ -10,6 +10,7 @@ import click
 from tests.simulation.appeals import Appeals
 from tests.simulation.by_paths import ByPaths
 from tests.simulation.early_verdicts import EarlyVerdicts
+from tests.simulation.job_edits import JobEdits
 from tests.simulation.large_pool import LargePool
 from tests.simulation.moved_shards import MovedShards
 from tests.simulation.quarantines import Quarantines
@@ -42,6 +43,7 @@ def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
 @click.option("--paths", is_flag=True, help="Instead: with jobs that have `paths`.")
 @click.option("--tries", is_flag=True, help="Instead: amid try builds.")
 @click.option("--quarantine", is_flag=True, help="Instead: while an admin keeps editing the quarantine list.")
+@click.option("--edits", is_flag=True, help="Instead: with a jobs file that changes edit.")
 def main(
     seeds: int,
     first: int,
@@ -56,6 +58,7 @@ def main(
     paths: bool,
     tries: bool,
     quarantine: bool,
+    edits: bool,
 ) -> None:
     """Prints each seed that fails, then counts of what happened. A single run shows its traceback."""
     kind = LargePool if large else Simulation
@@ -64,6 +67,7 @@ def main(
     kind = EarlyVerdicts if early else ByPaths if paths else kind
     kind = WithTries if tries else kind
     kind = Quarantines if quarantine else kind
+    kind = JobEdits if edits else kind
     runs = [(seed, policy, kind) for seed in range(first, first + seeds) for policy in policies]
     if len(runs) == 1:
         seen = simulate(*runs[0])

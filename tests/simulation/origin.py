@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from tollgate.lab.sim import origin
+from tollgate.lab.sim.jobs_referee import jobs_in
 
 
 @dataclass
@@ -19,6 +20,8 @@ class Patch(origin.Patch):
     conflicts_with: str | None = None
     # If set, the effect shows only in a build that runs this shard.
     shard: int | None = None
+    # Under a jobs file, the effect shows only in the job of this name.
+    found_by: str | None = None
 
 
 class Origin(origin.Origin[Patch]):
@@ -28,12 +31,21 @@ class Origin(origin.Origin[Patch]):
         super().add(patch)
 
     def culprit(
-        self, content: origin.Content, diff: origin.Content | None = None, shards: Sequence[int] = ()
+        self,
+        content: origin.Content,
+        diff: origin.Content | None = None,
+        shards: Sequence[int] = (),
+        jobs: Sequence[str] = (),
     ) -> Patch | None:
-        """The patch that keeps this tree from passing, if any. With no `diff`, every test is run."""
+        """The patch that keeps this tree from passing, if any. With no `diff`, every test is run.
+
+        By default, the `jobs` are all those in the tree.
+        """
         patches = [self.patches[name] for name in sorted(content)]
         repaired = {patch.repairs for patch in patches}
         patches = [each for each in patches if not shards or each.shard in (None, *shards)]
+        jobs = jobs or [job.name for job in jobs_in(self.jobs_file(content))]
+        patches = [each for each in patches if each.found_by in (None, *jobs)]
         if self.selective and diff is not None:
             selected = {*diff, *(self.patches[name].touches for name in diff)}
             # A tree that can't be checked out fails before any test is chosen.

@@ -59,7 +59,8 @@ class World(world.World):
         return self.referee.diff(run.build, run.tree)
 
     def culprit(self, run: Run) -> Patch | None:
-        return self.origin.culprit(self.origin.trees[run.tree], self.diff(run), run.shards)
+        jobs = [job.name for job, _ in run.jobs.values()]
+        return self.origin.culprit(self.origin.trees[run.tree], self.diff(run), run.shards, jobs)
 
     def has_tests(self, run: Run) -> bool:
         """If not, even an outage can't fail it."""

@@ -4,6 +4,7 @@ A change is one capital letter. A build is named by all that it adds to main as 
 began, or last moved from outside: "AC" is main plus A plus C, even once A has landed. "" is main alone.
 "-B" is a control: it runs B's tests without B. "~B" builds B's failed tree again, for its appeal.
 Once B has a pending verdict, the new builds of its proof are "+B", and its new controls "+-B".
+"&AE" runs the other jobs of an edit, beside a build of "AE".
 """
 
 from collections.abc import Callable
@@ -24,6 +25,8 @@ from tollgate.core.verdicts.proof import MOST_FAILURES
 from tollgate.lab.sim.workers import Run
 from tollgate.policy.registry import POLICIES
 
+JOBS_FILE = ".tollgate.toml"
+
 
 class Story:
     def __init__(
@@ -41,8 +44,10 @@ class Story:
         rerun_lost_shards: bool = False,
         forks_early: bool = False,
         jobs: tuple[Job, ...] = (),
+        jobs_file: str | None = None,
         **queue: Any,
     ) -> None:
+        """`jobs_file` is what that file holds at first."""
         config = Config(
             repo=Repo(url="origin", **repo or {}),
             jobs=jobs
@@ -58,9 +63,13 @@ class Story:
             ),
             queue=Queue(policy=policy if isinstance(policy, str) else "classic", **queue),
         )
+        if jobs_file:
+            repo_with_file = msgspec.structs.replace(config.repo, jobs_file=JOBS_FILE)
+            config = msgspec.structs.replace(config, repo=repo_with_file, jobs=())
         self.world = World(config, POLICIES[policy] if isinstance(policy, str) else policy, workers, machines)
         self.origin, self.workers = self.world.origin, self.world.workers
         self.origin.selective, self.origin.forks_early = selective, forks_early
+        self.origin.first_jobs_file = jobs_file or ""
         self.ids: dict[str, int] = {}
         # While set, a landing stops at its intent.
         self.holding_pushes = False
@@ -107,6 +116,14 @@ class Story:
             parent, number = after and self.ids[after], ord(name) if pull else None
             self.ids[name] = self.world.approve(name, key, parent, (f"{name}/file",), pull=number).id
             self.settle()
+
+    def edits_jobs(self, name: str, text: str, **truth: Any) -> None:
+        self.write(name, **truth)
+        self.origin.edit_jobs(self.origin.patches[name], text, JOBS_FILE)
+
+    def waive(self, name: str) -> None:
+        self.world.gate.requests.waive(self.world.now, self.change(name), "they are broken", "Ann")
+        self.settle()
 
     def withdraw(self, name: str) -> None:
         self.world.withdraw(self.ids[name])
@@ -268,7 +285,11 @@ class Story:
             return f"{mark}{self.world.change(attempt.path.last).commit}"
         if attempt.subject:
             return f"-{self.world.change(attempt.subject).commit}"
-        return "" if attempt.kind == "main" else "".join(names.values())
+        return (
+            ""
+            if attempt.kind == "main"
+            else "&" * (attempt.purpose == "other_jobs") + "".join(names.values())
+        )
 
     def change(self, name: str) -> Change:
         return self.world.change(self.ids[name])

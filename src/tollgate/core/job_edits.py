@@ -44,9 +44,8 @@ class JobEdits:
         if isinstance(found, JobSet):
             self._pauses.end("jobs_file")
             return found.digest, found
-        if str(found) != self._main_refusal or not self._pauses.find("jobs_file"):
-            self._pauses.begin(Pause("jobs_file", str(found)))
         self._main_refusal = str(found)
+        self._pauses.begin(Pause("jobs_file", self._main_refusal))
         return NO_JOBS, None
 
     def assembled(self, candidate: Candidate, tree: str, found: JobSet | None) -> None:
@@ -159,6 +158,8 @@ class JobEdits:
     def repair(self) -> None:
         """While main's file is broken, no policy runs, and only an urgent, waived change is built."""
         state, planner, head = self._state, self._planner, self._state.head
+        if self._main_refusal:
+            self._pauses.begin(Pause("jobs_file", self._main_refusal))
         if not (head and head.waiver and head.urgent and self._pauses.may_build_but_for("jobs_file")):
             return
         candidate = planner.extend(state.root, head)

@@ -243,7 +243,8 @@ class Ledger:
         self.workers_wanted += _workers_wanted(build) - wanted
 
     def dispatch(self, build: Build) -> None:
-        if scopes.is_unscoped(config := self.job_sets.main, build):
+        config = self.job_sets.of(build.job if build.is_of_appeal else self.state.job)
+        if scopes.is_unscoped(config, build):
             if isinstance(settled := scopes.settle(self.state, config, build), Scope):
                 self.effects.append(settled)
                 return

@@ -43,11 +43,12 @@ def is_unscoped(config: Config, build: Build) -> bool:
 def settle(state: State, config: Config, build: Build) -> Scope | tuple[int, ...]:
     """The shards that it leaves out, or else what to ask."""
     tested = state.candidates[build.candidate]
+    if build.is_of_appeal:
+        appeal = state.appeals.get(build.change or 0)
+        return appeal.skipped if appeal and appeal.job == build.job else ()
     if build.job != state.job or (tested.replaces and build.kind != "main"):
         # It holds an edit of the definitions.
         return ()
-    if build.is_of_appeal:
-        return appeal.skipped if (appeal := state.appeals.get(build.change or 0)) else ()
     if build.purpose == "partner":
         verdict = state.builds.get(state.changes[build.change or 0].build or 0)
         return _left_out_by(build, [verdict] if verdict else [])

@@ -197,6 +197,8 @@ def _has_passed(state: State, candidate: Candidate) -> bool:
         state.candidates[build.candidate].tree
         for build in passes
         if all(state.selects_all_of(build, each) for each in deaths)
+        # The deadly job may be in only one of an edit's two sets.
+        if not state.job_rules or all(build.job == each.job or build.kind == "chain" for each in deaths)
     }
     return candidate.tree in trees or (candidate is state.root and state.main_passed)
 
@@ -220,7 +222,8 @@ def _is_unlikely(state: State, lasted: float, losses: int) -> bool:
 def _longest_run(state: State, candidates: Iterable[Candidate], since: Build, now: float) -> float:
     """Of their builds with every shard, that have run since that build started."""
     whole = (build for each in candidates for build in state.builds_of(each) if not build.only)
-    recent = (build for build in whole if build.live or build.ended_index > since.started_index)
+    alike = (build for build in whole if build.job == since.job)
+    recent = (build for build in alike if build.live or build.ended_index > since.started_index)
     return max((seconds_unharmed(build, now) for build in recent), default=0.0)
 
 

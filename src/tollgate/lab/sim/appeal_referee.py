@@ -48,12 +48,21 @@ class AppealReferee:
     def upheld(self, change: int) -> None:
         self._early.remove(change)
 
-    def planned(self, build: Attempt) -> None:
+    def planned(self, build: Attempt, replaced: Mapping[int, str]) -> None:
+        """`replaced` has, for each candidate that edits the jobs, the digest of its parent's."""
         verdict = self._verdicts.get(build.path.last)
         promise(3, verdict and verdict.tree, f"build {build.id} repeats no verdict")
         assert verdict
-        was, now = ((each.job, each.base) for each in (verdict.build, build))
-        promise(3, was == now and build.is_whole, f"build {build.id} is unlike the verdict's")
+        control_job = replaced.get(verdict.build.candidate)
+        # Without an edit of the jobs, the tree has the jobs from before it.
+        has_its_jobs = build.job == (
+            control_job if build.purpose == "proof_control" and control_job else verdict.build.job
+        )
+        promise(
+            3,
+            has_its_jobs and build.base == verdict.build.base and build.is_whole,
+            f"build {build.id} is unlike the verdict's",
+        )
         if build.is_uncached and build.purpose == "rebuild":
             verdict.live.add(build.id)
 
@@ -61,7 +70,7 @@ class AppealReferee:
         if not (verdict := self._verdicts.get(build.path.last)):
             return
         verdict.live.discard(build.id)
-        if build.started and build.kind != "chain":
+        if build.started and build.kind != "chain" and build.job == verdict.build.job:
             promise(
                 3, build.shards == verdict.build.shards, f"build {build.id} ran other jobs than the verdict"
             )

@@ -118,6 +118,8 @@ class Origin(ABC, Generic[AnyPatch]):
     selective = False
     # Whether changes are written on the first commit of main. If not, no partner is looked for.
     forks_early = True
+    # What the jobs file holds on the first commit of main, if the gate has one.
+    first_jobs_file = ""
 
     def __init__(self, names: Iterable[str] = ()) -> None:
         """A tree of only these `names` has the same hash in every run, so its builds draw the same fates."""
@@ -137,6 +139,8 @@ class Origin(ABC, Generic[AnyPatch]):
         # The host refuses a push that brings in one of these patches. "*" stands for any.
         self.refuses: set[str] = set()
         self._conflicts: dict[str, dict[str, Sequence[str]]] = defaultdict(dict)
+        # The patches that rewrite the jobs file, oldest first, each with its text.
+        self._job_edits: dict[str, str] = {}
         self.commit(self.tree(()))
 
     @abstractmethod
@@ -181,6 +185,14 @@ class Origin(ABC, Generic[AnyPatch]):
     def files_between(self, old: Content, new: Content) -> list[str]:
         names = (*new.minus(old), *old.minus(new))
         return [file for name in names for file in self.patches[name].files or [name]]
+
+    def edit_jobs(self, patch: Patch, text: str, path: str) -> None:
+        self._job_edits[patch.name], patch.files = text, [*(patch.files or [patch.name]), path]
+
+    def jobs_file(self, content: Content) -> str:
+        """The newest edit that a tree holds is the one that counts."""
+        texts = (text for name, text in reversed(self._job_edits.items()) if name in content)
+        return next(texts, self.first_jobs_file)
 
     def covers(self, name: str) -> tuple[str, ...]:
         main = self.content()

@@ -16,6 +16,7 @@ from tollgate.lab.sim import paths_referee
 from tollgate.lab.sim.appeal_referee import AppealReferee
 from tollgate.lab.sim.attempts import Attempt, Json, Path, Prospects, promise
 from tollgate.lab.sim.front_referee import FrontReferee
+from tollgate.lab.sim.jobs_referee import JobsReferee
 from tollgate.lab.sim.luck_referee import LuckReferee
 from tollgate.lab.sim.origin import Content, Origin
 from tollgate.lab.sim.pending_referee import Pending, PendingReferee
@@ -88,6 +89,9 @@ class Referee:
         self._extends: dict[int, int] = {}
         self._builds_of: dict[Path, list[Attempt]] = defaultdict(list)
         self._luck = LuckReferee(self._builds_of)
+        self._jobs = JobsReferee(origin, self._runs)
+        # The candidate that stands for main.
+        self._root = 0
         self.pending = PendingReferee(self.builds, self._builds_of)
         self._quarantine = QuarantineReferee(self._approvals, self.endings)
         # By failed change: main at its verdict.
@@ -212,7 +216,9 @@ class Referee:
         pending = self.pending.open.get(id := record["change"])
         promise(2, pending, f"change {id} has no pending verdict")
         assert pending
-        is_impossible = pending.deciding.job != self.terms.job or self._failed_on[id] not in self._origin.line
+        is_impossible = (
+            pending.deciding.job not in self._jobs.known or self._failed_on[id] not in self._origin.line
+        )
         # Only the gate knows how silent a job may be.
         has_hung = any(each.reason == "timeout" for each in pending.tries)
         is_late = pending.is_out_of_time(record["at"])
@@ -314,6 +320,8 @@ class Referee:
         self._movable_shards = record.get("movable_shards", self._movable_shards)
         self._selects_tests = record.get("selects_tests", self._selects_tests)
         self._shows_every_file = record.get("shows_every_file", self._shows_every_file)
+        self._jobs.new_root(record, self._root)
+        self._root = record["root"]
         self._paths[record["root"]] = self._prospects.start_anew()
         self._bases, self._main_has_failed = {self._main}, False
 
@@ -322,6 +330,19 @@ class Referee:
         self._extends[record["candidate"]] = record["parent"]
         if record["probe"]:
             self._probes[record["candidate"]] = record["probe"]
+
+    def _on_assembled(self, record: Json) -> None:
+        if self._jobs.rules and record["candidate"] not in self._probes:
+            self._jobs.assembled(record, self._extends[record["candidate"]])
+
+    def _on_jobs_defined(self, record: Json) -> None:
+        self._selects_tests |= record["jobs"].get("selects_tests", False)
+        self._shows_every_file |= record["jobs"].get("shows_every_file", False)
+
+    def _on_waived(self, record: Json) -> None:
+        for id in self._jobs.waived(record, self._main):
+            if self._paths[id].last == record["change"] and record["change"] in self.queue:
+                self._on_voided({"candidate": id})
 
     def _on_voided(self, record: Json) -> None:
         # What has landed stays, however a new leader would have merged it.
@@ -361,10 +382,12 @@ class Referee:
             build.focus, build.is_whole = tuple(focus["tests"]), False
         self._builds_of[path].append(build)
         self._quarantine.planned(build, repeats_a_verdict=bool(probe))
+        if beside := record.get("beside"):
+            self._jobs.companions[beside].append(build)
         promise(4, probe or not self._is_void(build), f"build {id} was void from the start")
         if probe and build.purpose != "partner":
             build.is_uncached = record["is_uncached"]
-            self.appeals.planned(build)
+            self.appeals.planned(build, self._jobs.replaced)
             self.pending.planned(build, probe, self._failed_on[path.last])
 
     def _on_scoped(self, record: Json) -> None:
@@ -507,13 +530,22 @@ class Referee:
         )
         promise(1, build.kind == "chain", f"a {build.kind} build lands something")
         promise(1, build.path is ahead.path, f"build {build.id} passed on another base")
-        promise(1, build.job == self.terms.job, "other jobs passed")
+        jobs = self.terms.jobs
+        if self._jobs.rules:
+            promise(1, self._jobs.rules == self.terms.job, "jobs passed that were read by other rules")
+            self._jobs.check_landing(build, [*map(self._commit, step["changes"])], ahead.content)
+            jobs = self._jobs.of(ahead.content)
+            is_edit = jobs != self._jobs.of(self._origin.trees[step["tree"]])
+            jobs = () if is_edit else jobs
+            self.seen["landed an edit of the jobs"] += is_edit
+        else:
+            promise(1, build.job == self.terms.job, "other jobs passed")
         self._luck.check_landing(build.path, step["changes"])
-        if any(job.paths for job in self.terms.jobs):
+        if any(job.paths for job in jobs):
             origin, tested = self._origin, self._origin.trees[step["tree"]]
             files = (origin.files_between(old, tested) for old in (origin.content(build.base), ahead.content))
-            paths_referee.check_landing(build, self.terms.jobs, chain(*files))
-        else:
+            paths_referee.check_landing(build, jobs, chain(*files))
+        elif not self._jobs.rules:
             promise(1, build.shards == list(range(self.terms.shards)), "only some shards passed")
         *carried, last = step["changes"]
         is_a_stack = self._main_has_failed and {*map(self._commit, carried)} <= {*self._covers(last)}
@@ -540,7 +572,8 @@ class Referee:
             promise(
                 4, not lacking, f"build {passed.id} lacks {[*lacking]}, which failed build {failed.id} had"
             )
-            promise(4, {*failed.shards} <= {*passed.shards}, f"build {passed.id} lacks jobs of {failed.id}")
+            has_its_jobs = failed.job != passed.job or {*failed.shards} <= {*passed.shards}
+            promise(4, has_its_jobs, f"build {passed.id} lacks jobs of {failed.id}")
             self.seen["landed after a failure that selected its tests"] += 1
             self.seen["landed on an older base"] += passed.base != self._main
 
@@ -549,7 +582,7 @@ class Referee:
 
     def _holds_diff_of(self, build: Attempt, other: Attempt) -> bool:
         content = self._origin.content
-        has_its_jobs = {*other.shards} <= {*build.shards}
+        has_its_jobs = other.job != build.job or {*other.shards} <= {*build.shards}
         return not self._selects_tests or (
             has_its_jobs and not content(build.base).minus(content(other.base))
         )
@@ -565,6 +598,7 @@ class Referee:
         self._confirmed += _later_parts(self._intent)
         self._confirmed_commits += record.get("later_commits", ())
         for step in self._intent["steps"]:
+            self._root = self.builds[step["build"]].candidate
             for id in step["changes"]:
                 self._prospects.land(id)
                 self._end(id, "merged")
@@ -624,7 +658,10 @@ class Referee:
         promise(3, is_next, f"change {id} failed before those ahead ended")
         promise(3, build.path is ahead.path.plus([id]), f"build {build.id} has another prefix")
         promise(3, build.kind == "chain" and build.state == "failed", f"build {build.id} blames nobody")
-        promise(4, not self._is_void(build) and build.job == self.terms.job, f"build {build.id} is void")
+        is_current = (self._jobs.rules or build.job) == self.terms.job
+        promise(4, is_current and not self._is_void(build), f"build {build.id} is void")
+        if self._jobs.rules:
+            self._jobs.check_verdict(build, self._commit(id), ahead.content)
         self._check_reason(id, build, ahead)
         if record["is_pending"]:
             may_return = "retry_of" not in self._approvals[id] and not self.terms.confirm_first
@@ -697,6 +734,8 @@ class Referee:
             main, commit = ahead.content, self._commit(change)
             lost = origin.brings_back(main, commit, self._covers(change))
             promise(3, lost or origin.conflicts(main, commit), "there is no conflict")
+        elif build.reason == "jobs_file":
+            promise(3, self._jobs.rules, "the gate has no jobs file")
         elif build.reason == "refused":
             tree = ahead.content.plus(origin.ancestry(self._commit(change))).tree
             taken = [part["tree"] for part in _later_parts(self._intent or {}) if "tree" in part]

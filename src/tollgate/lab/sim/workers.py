@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from tollgate.base.config import Job as JobConfig
 from tollgate.core.model import Focus, Outcome, Seat, ShardResult, Symptom
 from tollgate.core.outcomes import Failed, Lost, Passed, ShardOutcome, TimedOut
 from tollgate.protocol.messages import Greet, Held, Limit, Order, Report, Start
@@ -33,6 +34,8 @@ class Run:
     quarantined: tuple[str, ...] = ()
     # The tests that its jobs confirmed.
     confirmed: tuple[str, ...] = ()
+    # By shard, under a jobs file: the job that it was ordered to run, and its number in that job.
+    jobs: dict[int, tuple[JobConfig, int]] = field(default_factory=dict)
 
     @property
     def unfinished(self) -> list[int]:
@@ -103,6 +106,9 @@ class Node:
 
 
 class Workers:
+    # Whether to fill in `Run.jobs`, which a large day has no memory for.
+    notes_jobs = False
+
     def __init__(self, count: int, machines: int, clock: Callable[[], float]) -> None:
         self.seats = [Seat(f"w{number}", f"m{number % machines}") for number in range(count)]
         self.nodes = {seat.worker: Node(seat) for seat in self.seats}
@@ -166,6 +172,8 @@ class Workers:
             self.unheard[node.seat.worker] = node
             if node.held is None and not node.leaving:
                 node.held, node.job = order.held, Job(node, run, order, self._clock())
+                if self.notes_jobs:
+                    run.jobs[order.held.shard] = order.job, order.job_shard
                 self.on_job(node.job)
 
     def _set_limit(self, node: Node, held: Held, order: Limit) -> None:

@@ -9,6 +9,7 @@ import msgspec
 from tollgate.base.config import Config
 from tollgate.base.errors import Conflict, Unavailable
 from tollgate.base.job_paths import JobMarks
+from tollgate.base.jobs_file import BadJobsFile, Found, parse_jobs_file
 from tollgate.core.appeals.returns import ONLY_ONCE, in_place_of, require_returnable, return_key
 from tollgate.core.apply import apply
 from tollgate.core.effects import (
@@ -69,6 +70,7 @@ class Leader:
         self.quarantined = QuarantinedTests(gate)
         self.to_list: list[int] = []
         self.side_builds: list[int] = []
+        self.followed_jobs = ""
         self.to_scope: list[Scope] = []
         self.push: Landing | None = None
         # How the host answered a push whose outcome the gate has not been told.
@@ -187,6 +189,8 @@ class World:
         self.config, self._make_policy = config, make_policy
         self.time, self.clock_offset = 0.0, clock_offset
         self.origin, self.workers = origin, Workers(workers, machines, lambda: self.time)
+        self.workers.notes_jobs = bool(config.repo.jobs_file)
+        self._found: dict[str, Found] = {}
         self.referee = Referee(self.origin, self.workers)
         # Called with each record as it is stored.
         self.on_record: Callable[[Record], None] = lambda record: None
@@ -248,6 +252,7 @@ class World:
         # A policy that is on trial gets no help.
         plain = Classic if self._make_policy in POLICIES.values() else None
         gate = Gate(config, self.recover(), self._make_policy, self.now, self._epoch, name, FixSearch, plain)
+        self._found.clear()
         self.leader = Leader(config, gate, self.workers, lambda: self.now)
         self.workers.unheard = dict(self.workers.nodes)
 
@@ -262,6 +267,7 @@ class World:
             self.elect()
             return
         self._compare_queues()
+        self._follow_jobs()
         leader.wake_at = None if ready.wake_at is None else ready.wake_at - self.clock_offset
         while leader.replies:
             leader.replies.pop(0)()
@@ -285,6 +291,24 @@ class World:
             self.log.append(encode_record(record))
             self.referee.stored(self.log[-1])
             self.on_record(record)
+
+    def _follow_jobs(self) -> None:
+        leader, digest = self.leader, self.state.job
+        if self.state.job_rules and digest != leader.followed_jobs:
+            leader.followed_jobs = digest
+            leader.scheduler.reconciler.follow_jobs(digest, self.gate.job_sets.main)
+            if self.referee.terms.workers:
+                self.report_pool()
+
+    def jobs_in(self, tree: str) -> Found | None:
+        if not self.config.repo.jobs_file:
+            return None
+        if (text := self.origin.jobs_file(self.origin.trees[tree])) not in self._found:
+            try:
+                self._found[text] = parse_jobs_file(text.encode(), self.config)
+            except BadJobsFile as refusal:
+                self._found[text] = refusal
+        return self._found[text]
 
     def _compare_queues(self) -> None:
         promise(2, self.state.queue == self.referee.queue, "the queue is not what the record says")
@@ -414,7 +438,8 @@ class World:
         arrived = [id for id, commit in commits.items() if commit in origin.content()]
         covered = {each for id in commits.keys() - arrived for each in state.changes[id].covers}
         reached = sorted(each for each in covered if each in origin.content())
-        self.gate.main_read(self.now, origin.main, origin.commits[origin.main], arrived, reached)
+        tree = origin.commits[origin.main]
+        self.gate.main_read(self.now, origin.main, tree, arrived, reached, self.jobs_in(tree))
 
     def _landed_since_fork(self, change: Change) -> list[LandedWork]:
         origin, found = self.origin, list[LandedWork]()
@@ -464,9 +489,8 @@ class World:
             if conflicts or (not probe and origin.brings_back(onto, commit, covers)):
                 self.gate.conflicted(self.now, candidate.id, conflicts)
             else:
-                self.gate.assembled(
-                    self.now, candidate.id, origin.trees.add_to(tree, origin.ancestry(commit))
-                )
+                tree = origin.trees.add_to(tree, origin.ancestry(commit))
+                self.gate.assembled(self.now, candidate.id, tree, None if probe else self.jobs_in(tree))
         return tried
 
     def merge_side_build(self, id: int) -> None:
@@ -546,7 +570,7 @@ class World:
         terms, roster = self.referee.terms, self.leader.scheduler.roster
         news = (terms.workers, terms.machines) != (roster.live, roster.live_machines)
         terms.workers, terms.machines = roster.live, roster.live_machines
-        limit = roster.label_limit() if self.config.has_paths else None
+        limit = roster.label_limit() if self.gate.job_sets.main.has_paths else None
         self.leader.pool_changed(terms.workers, terms.machines, limit)
         return news
 

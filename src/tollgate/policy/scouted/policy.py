@@ -45,6 +45,9 @@ ON_MAIN = (WHY[FIRST], ALONE, sieves.ON_MAIN, short_runs.ALONE)
 
 
 def _is_read(build: Build) -> bool:
+    # A companion that passes may lack the very job that fails its tree.
+    if build.beside and not build.binds:
+        return False
     return not (build.is_spare or build.purpose == "canary" or build.is_of_ladder)
 
 
