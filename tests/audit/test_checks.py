@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tests.audit.appeal import Appeal
 from tests.audit.early import EarlyVerdict
+from tests.audit.edit import Edit
 from tests.audit.ladder import Ladder
 from tests.audit.story import Story
 from tollgate.audit import evidence
@@ -77,6 +78,7 @@ def test_an_honest_day_passes_every_check(tmp_path, method):
     passed = story.build(unwanted := story.approve())
     story.record("refused", candidate=story.builds[passed][0], note="no keys on main")
     story.record("withdrawn", change=unwanted, note="")
+    Edit(story).tell()
     findings = story.audit()
     assert (findings.breaches, findings.unchecked) == ([], {})
     assert set(findings.checked) == set(CHECKS)
@@ -297,6 +299,11 @@ def pushes_onto_an_unseen_commit(story):
     story.set_main(story.commit(story.files, base, message="unseen"))
     story.land(build, a)
     story.last("landing_intended")["landing"]["base"] = base
+
+
+@caught_by("jobs")
+def lands_an_edit_on_its_own_jobs_alone(story):
+    Edit(story).passes().lands()
 
 
 @caught_by("tree")

@@ -329,3 +329,8 @@ def test_outage_days():
 
 def test_tries():
     assert "an approval behind a try" in run("benchmarks.tries", "--files=3", RUNS=1)
+
+
+def test_job_edits(three_changes):
+    days = [*map(json.loads, run("job_edits", three_changes, "--edits=1", "--processes=1").splitlines())]
+    assert len(days) > 1 and not any(each["violations"] for each in days)

@@ -49,8 +49,7 @@ class JobEdits(ByPaths):
         if shard not in run.jobs:
             return "passed", None
         (job, job_shard), world = run.jobs[shard], self.world
-        culprit = self._origin.culprit(self._origin.trees[run.tree], world.diff(run), [job.name])
-        if culprit and not job_shard:
+        if (culprit := world.culprit(run)) and culprit.found_by in (None, job.name) and not job_shard:
             return {"breaks": "failed", "hangs": "timeout"}.get(culprit.effect, culprit.effect), culprit.name
         is_flaky = self._outage or self._chance.random() < self._flake_rate / len(run.shards)
         if world.has_tests(run) and is_flaky:

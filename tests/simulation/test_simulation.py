@@ -5,6 +5,7 @@ import pytest
 from tests.simulation.appeals import Appeals
 from tests.simulation.by_paths import ByPaths
 from tests.simulation.early_verdicts import EarlyVerdicts
+from tests.simulation.job_edits import JobEdits
 from tests.simulation.large_pool import LargePool, SmallestLargePool
 from tests.simulation.moved_shards import MovedShards
 from tests.simulation.quarantines import Quarantines
@@ -82,6 +83,12 @@ def test_they_hold_when_lost_shards_run_again_alone(policy):
 @pytest.mark.parametrize("policy", POLICY_NAMES)
 def test_they_hold_when_jobs_have_paths(policy):
     assert play(policy, 0, ByPaths, "--paths")["skipped some jobs"] > SEEDS_PER_TEST
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+def test_they_hold_when_changes_edit_the_jobs(policy):
+    seen = play(policy, 0, JobEdits, "--edits", SEEDS_PER_TEST // 2)
+    assert all(seen[each] for each in ("landed an edit of the jobs", "rejected for jobs_file", "waived"))
 
 
 @pytest.mark.parametrize("policy", POLICY_NAMES)

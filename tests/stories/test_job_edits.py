@@ -123,7 +123,9 @@ def test_a_pool_with_room_for_one_build_runs_the_two_sets_in_turn(begin, policy)
     queue_edit(gate)
     assert gate.running == ["E"]
     gate.passes("E")
-    gate.passes("&E")
+    companion = gate.run("&E")
+    assert f"build {companion.build} has run" in gate.world.gate.stall(gate.world.now + 86_400)
+    gate.passes(companion)
     gate.expect(merged="E")
 
 

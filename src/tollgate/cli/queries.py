@@ -159,6 +159,8 @@ def _print_summary(summary: Mapping[str, Any]) -> None:
             ("builds", f"{builds:,} running, {summary['builds_waiting']:,} waiting"),
             ("workers", f"{workers['busy']:,} busy of {workers['live']:,} live"),
         ]
+    if jobs_file := summary.get("jobs_file"):
+        rows.append(("jobs", f"{', '.join(jobs_file['jobs']) or 'none'}, from {jobs_file['path']}"))
     if pending := summary.get("pending_verdicts"):
         rows.append(("failures", f"{pending:,} {NOT_CONFIRMED}"))
     flag = gate_flag(summary.get("gate"))
@@ -240,6 +242,7 @@ def _facts(change: Mapping[str, Any]) -> dict[str, object]:
 def _build_row(build: Mapping[str, Any], change: Mapping[str, Any]) -> list[object]:
     took = build["started_at"] and duration((build["ended_at"] or time.time()) - build["started_at"])
     kind = OF_AN_APPEAL.get(build.get("purpose", ""), build["kind"])
+    kind = "other jobs" if build.get("purpose") == "other_jobs" else kind
     kind += f" of {build['change']}" if build["change"] not in (change["id"], None) else ""
     result = outcome(build)
     if build["state"] == "failed" and not change["suspect"] and change["state"] in ("queued", "merged"):

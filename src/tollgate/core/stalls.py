@@ -122,6 +122,11 @@ def _cause(state: State, builds: list[Build], lost: list[Build], now: float, bra
     if _keeps_losing(lost, builds, now):
         return losses
     if build := next((each for each in builds if each.live), None):
+        if not build.unfinished:
+            # It edits the jobs, and waits for its companion.
+            own = state.builds_of(state.candidates[build.candidate])
+            if not (build := next((each for each in own if each.live and each.beside), None)):
+                return "main's jobs or its own have yet to pass"
         return ". ".join(filter(None, [_describe_live(build, now, branch), losses]))
     if any(each.kind == "chain" and each.state == "passed" for each in builds):
         return "it has passed, and has not been pushed"

@@ -49,6 +49,8 @@ def standing(gate: GateView, view: ChangeView, change: Change, build: Build | No
     branch = gate.pauses.branch
     if state.landing and any(change.id in step.changes for step in state.landing.all_steps):
         return "landing", f"the push to {branch}"
+    if build and build.live and not build.unfinished:
+        return "building", f"the other jobs of its edit, since build {build.id} has passed the first set"
     if build and build.live:
         lost = [each for each in state.builds_of(state.candidates[build.candidate]) if each.state == "lost"]
         again = f" (build {lost[-1].id} was lost: {lost[-1].note})" if lost else ""

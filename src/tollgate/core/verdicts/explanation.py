@@ -12,6 +12,12 @@ NOT_CHECKED = (
     "No control can run a test that this change adds. If only such a test needs a service that was down,"
     " this verdict is wrong, and a retry will pass once that is back."
 )
+# By whether the deciding build ran the jobs from before the edit.
+EDITS_THE_JOBS = (
+    "It edits the jobs, and that build ran the new ones. Its controls ran those from before the edit.",
+    "It edits the jobs, so it must also pass those from before the edit, which that build ran. If they can't"
+    " pass, an admin can waive them.",
+)
 
 Explanation = tuple[tuple[int, ...], tuple[str, ...]]
 
@@ -64,6 +70,8 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
             said = said if because_of else ()
             facts = [f"{_failure(build)}, on exactly what had landed ahead of it.{_repeats(state, build)}"]
             facts += _not_excused(change, build)
+            if candidate.replaces:
+                facts.append(EDITS_THE_JOBS[build.job == candidate.replaces])
             if change.control:
                 facts.append(f"Build {change.control} passed without it.")
                 facts.append(NOT_CHECKED)

@@ -133,7 +133,7 @@ async function refresh() {
   if (status) patch(gate, describeGate(status));
   if (status) gate.dataset.name = status.gate ?? "";
   if (status) links.lastElementChild.hidden = !status.gate;
-  if (status) patch(about, `Policy: ${status.policy} · Leader: ${status.leader ?? "none"}`);
+  if (status) patch(about, `Policy: ${status.policy} · Leader: ${status.leader ?? "none"}${status.jobs_file ? ` · Jobs from ${status.jobs_file.path}` : ""}`);
   patch(banners, trouble && describeTrouble(trouble), describeConnection(), status && describeWarnings(status));
 }
 

@@ -15,7 +15,7 @@ export const isProbe = (build) => build.purpose === "partner";
 const OF_AN_APPEAL = { rebuild: "rebuild", proof: "proof", proof_control: "control" };
 
 export const isRebuild = (build) => build.purpose in OF_AN_APPEAL;
-export const kindOf = (build) => (isRebuild(build) ? OF_AN_APPEAL[build.purpose] : ["canary", "try", "advice"].includes(build.purpose) ? build.purpose : build.subject ? "control" : build.kind === "main" ? "main alone" : build.kind);
+export const kindOf = (build) => (isRebuild(build) ? OF_AN_APPEAL[build.purpose] : ["canary", "try", "advice", "other_jobs"].includes(build.purpose) ? build.purpose.replace("_", " ") : build.subject ? "control" : build.kind === "main" ? "main alone" : build.kind);
 export const failedTests = (build) => [...new Set(build.shards.flatMap((shard) => shard.tests ?? shard.test ?? []))];
 export const runTime = (build) => build.started_at && duration((build.ended_at ?? now()) - build.started_at);
 
