@@ -36,7 +36,7 @@ class JobEdits(ByPaths):
 
     def _write_patch(self) -> Patch:
         patch, chance = super()._write_patch(), self._chance
-        patch.found_by = chance.choice((None, *NAMES))
+        patch.shard, patch.found_by = None, chance.choice((None, *NAMES))
         patch.files = [f"{chance.choice(NAMES)}/{patch.name}"]
         if chance.random() < self._edit_rate:
             comment = f"{self._origin.jobs_file(self._origin.content())}# {patch.name}\n"
