@@ -14,6 +14,7 @@ from tests.mutations import (
     host,
     isolation,
     job_paths,
+    jobs_file,
     ladders,
     leaders,
     merging,
@@ -62,6 +63,7 @@ MUTATIONS = {
         appeals,
         outages,
         job_paths,
+        jobs_file,
     )
     for mutation, suites in listed.MUTATIONS.items()
 }
