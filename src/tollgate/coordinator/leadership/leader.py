@@ -77,6 +77,7 @@ from tollgate.policy.classic import Classic
 from tollgate.policy.fix_search import FixSearch
 from tollgate.policy.registry import POLICIES
 from tollgate.pool.executor import Executor
+from tollgate.pool.pool import Pool
 from tollgate.runtime.idleness import rest, stir
 from tollgate.runtime.tasks import race
 from tollgate.store.interface import Term
@@ -234,7 +235,7 @@ class Leader:
         )
 
     def _follow_jobs(self) -> None:
-        if self.engine.state.job_rules and isinstance(self.pool, WorkerExecutor):
+        if self.engine.state.job_rules and isinstance(self.pool, Pool):
             self.pool.follow_jobs(self.engine.state.job, self.engine.view.job_sets.main)
 
     def _holds_branch(self) -> bool:
