@@ -181,3 +181,37 @@ def test_each_gate_has_its_own_tries_which_give_way_to_any_other_gate(gate, proj
     until(lambda: reaches(release, slow, "running")["build"]["id"] > first)
     assert gate.json("tries") == []
     assert gate.json("audit", "--gate", "rel")["checked"]["tries"]
+
+
+JOBS_FILE = """
+[[jobs]]
+name = "code"
+paths = ["src/**"]
+command = 'echo "got:$OF_DOCS$OF_SERVER$OF_RELEASE:"; cat "$TOLLGATE_QUARANTINE"'
+
+[[jobs]]
+name = "docs"
+paths = ["docs/**"]
+secrets = ["OF_DOCS"]
+command = "false"
+"""
+WITH_JOBS_FILE = """
+repo.jobs_file = "jobs.toml"
+job_limits.secrets = ["OF_SERVER"]
+gates = [{ name = "rel", branch = "release", jobs = [{ command = "true", secrets = ["OF_RELEASE"] }] }]
+"""
+
+
+def test_a_try_runs_those_of_mains_jobs_that_it_needs_and_gets_no_other_jobs_secret(gate, project, tmp_path):
+    project.git("push", "origin", "HEAD:refs/heads/release")
+    main = project.branch("jobs", {"jobs.toml": JOBS_FILE})
+    project.git("push", "origin", f"{main}:refs/heads/main")
+    (file := tmp_path / "settings.toml").write_text(WITH_JOBS_FILE)
+    secrets = dict.fromkeys(("OF_DOCS", "OF_SERVER", "OF_RELEASE"), "a-value")
+    gate.cli("up", "--repo", project.origin, "--config", file, "--workers", 2, **secrets)
+    gate.cli("quarantine", "add", "test_flaky", "--reason", "it is flaky")
+    tried = gate.json("try", project.branch("code", {"src/a": "a"}, on=main), "--wait")
+    assert [each["job"] for each in tried["build"]["shards"]] == ["code"]
+    assert gate.cli("logs", "--try", tried["id"]).stdout.split("\n")[-3:] == ["got::", "test_flaky", ""]
+    weaker = project.branch("weaker", {"jobs.toml": JOBS_FILE.replace("false", "true")}, on=main)
+    assert "in job docs" in gate.json("try", weaker, "--wait", status=1)["summary"]

@@ -652,7 +652,13 @@ class Config(Section, frozen=True, kw_only=True):
         )
         tenant = self._tenant(self._repository_of(gate))
         tables["class_approvers"] = self.class_approvers
-        return _OneOfSeveral(**tables, gate=name, tenant=tenant, default_branch=self.repo.branch)
+        return _OneOfSeveral(
+            **tables,
+            gate=name,
+            tenant=tenant,
+            default_branch=self.repo.branch,
+            listed_secrets=self.listed_secrets,
+        )
 
     def _may_read(self, gate: OtherGate) -> tuple[str, ...]:
         """All gates have the same logins, so each lists what it uses them for."""
@@ -752,6 +758,13 @@ class Config(Section, frozen=True, kw_only=True):
             raise ValueError("ci.account is a login on the forge, so it needs [gitea] or [github]")
         if (self.queue.min_workers or 0) > ci.max_builds:
             raise ValueError("queue.min_workers is above ci.max_builds, so nothing could merge: remove it")
+
+    @property
+    def listed_secrets(self) -> tuple[str, ...]:
+        """The variables that the server's file calls secret, for any gate."""
+        gates: tuple[Config | OtherGate, ...] = (self, *self.gates)
+        listers = (*(job for gate in gates for job in gate.jobs), *(gate.job_limits for gate in gates))
+        return tuple(sorted({name for each in listers if each for name in each.secrets}))
 
     @property
     def why_no_tries(self) -> str | None:
@@ -854,6 +867,7 @@ class _OneOfSeveral(Config, frozen=True, kw_only=True):
     gate: str
     tenant: Tenant
     class_approvers: tuple[str, ...]
+    listed_secrets: tuple[str, ...]
     default_branch: str
 
 

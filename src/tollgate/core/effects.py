@@ -19,6 +19,8 @@ class Aside(Struct, frozen=True):
     jobs: tuple[Job, ...]
     # Nobody has reviewed its code.
     is_try: bool
+    # The variables that any of main's jobs calls secret, whether or not that job runs here.
+    secrets: tuple[str, ...] = ()
 
 
 class Scope(Struct, frozen=True):

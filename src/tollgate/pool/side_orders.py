@@ -1,13 +1,11 @@
 """Words the orders of side builds. Each brings its own jobs, and gets nothing that others have learnt."""
 
-from collections.abc import Sequence
-
 from msgspec.structs import asdict, replace
 
 from tollgate.base.config import Config, Job
 from tollgate.base.confinement import Confinement
 from tollgate.base.gates import Tenant, aliases_of
-from tollgate.core.effects import Dispatch
+from tollgate.core.effects import Aside, Dispatch
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.orders import ticket_for
 from tollgate.pool.placement import Request
@@ -54,17 +52,16 @@ def side_start(config: Config, epoch: int, request: Request, shard: int, offer: 
     if not (dispatch.aside and dispatch.aside.is_try):
         return start
     sealed = replace(start, job=replace(job, sealed=True))
-    return StartTry(**asdict(sealed), confinement=_confinement(config, dispatch.aside.jobs))
+    return StartTry(**asdict(sealed), confinement=_confinement(config, dispatch.aside))
 
 
-def _confinement(config: Config, jobs: Sequence[Job]) -> Confinement:
-    """Every job of a gate gets the secrets that any of them lists, so all of those are withheld."""
-    tries, tenant = config.tries, config.tenant or Tenant()
-    listed = {name for each in (*config.jobs, *jobs) for name in each.secrets}
+def _confinement(config: Config, aside: Aside) -> Confinement:
+    """A job gets the secrets that other jobs list too, so all of those are withheld."""
+    tries = config.tries
     return Confinement(
         secrets=tries.secrets,
         show=tries.show,
         ports=tries.ports,
-        listed=tuple(sorted({*listed, *tenant.secrets})),
+        listed=tuple(sorted({*config.listed_secrets, *aside.secrets})),
         is_command_public=bool(config.jobs_file),
     )

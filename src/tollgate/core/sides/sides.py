@@ -88,7 +88,8 @@ class Sides:
             return
         run, priority = self._state.next_build, PRIORITIES[side.purpose]
         self._ledger.write(r.SidePlanned(now, id, run, base, tree, self._state.job, shard_jobs, priority))
-        aside = Aside(tuple(jobs or ()), is_try=side.purpose == "try")
+        secrets = {name for job in self._ledger.job_sets.main.jobs for name in job.secrets}
+        aside = Aside(tuple(jobs or ()), side.purpose == "try", tuple(sorted(secrets)))
         self._ledger.effects.append(
             Dispatch(run, tree, len(shard_jobs), side.losses + 1, priority, is_hint=True, aside=aside)
         )
