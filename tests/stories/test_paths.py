@@ -4,6 +4,7 @@ import pytest
 
 from tests.stories.story import Story
 from tollgate.base.config import Job
+from tollgate.core.model import Focus
 from tollgate.core.scopes import Called
 from tollgate.core.verdicts import controls
 
@@ -97,13 +98,15 @@ def test_a_narrower_pass_on_the_same_base_carries_no_failure_either(begin):
     gate = begin("wide", jobs=JOBS)
     edits(gate, "A", "go/a")
     gate.world.scopes_at_once = False
-    edits(gate, "B", "docs/b")
+    for name in "BCD":
+        edits(gate, name, f"docs/{name}")
     answer_with(gate, "docs")
     gate.fails("A")
-    gate.passes("AB")
-    gate.expect(queued="AB")
+    gate.passes("AB", "ABC", "ABCD")
+    gate.expect(queued="ABCD")
     gate.world.scopes_at_once = True
-    gate.withdraw("B")
+    for name in "BCD":
+        gate.withdraw(name)
     gate.play()
 
 
@@ -126,6 +129,26 @@ def answer_with(gate: Story, *jobs: str) -> None:
     while world.leader.to_scope:
         world.gate.scoped(world.now, world.leader.to_scope.pop().build, Called(frozenset(jobs)))
     gate.settle()
+
+
+@pytest.mark.parametrize("ending", ["verdict", "withdrawal", "push"])
+def test_the_job_that_failed_a_commit_runs_again_though_a_new_diff_would_not_call_for_it(begin, ending):
+    gate = begin(jobs=JOBS)
+    edits(gate, "A", "go/a")
+    edits(gate, "B", "docs/b")
+    if ending == "push":
+        gate.pause()
+    gate.passes("A")
+    gate.fails("AB")
+    if ending == "push":
+        gate.pushes_to_main("A")
+        gate.resume()
+    else:
+        gate.is_convicted("AB") if ending == "verdict" else gate.withdraw("B")
+        gate.approve("B")
+    gate.play()
+    gate.expect(merged="AB")
+    assert gate.world.state.builds[gate.change("B").build].skipped == PY
 
 
 def test_controls_and_the_rebuilds_of_a_verdict_run_the_suspects_jobs(begin, policy):
@@ -151,6 +174,18 @@ def test_a_control_that_starts_before_its_suspects_build_has_the_same_jobs(begin
     assert [each.shard_numbers for each in controls.of(gate.world.state, front)] == [[*PY]]
     gate.world.scopes_at_once = True
     gate.settle()
+    gate.play()
+
+
+@pytest.mark.parametrize(("only", "shards"), [((), PY), ((0, 2), PY), ((0,), (0,))])
+def test_a_short_run_leaves_out_needless_jobs_unless_it_asks_for_no_other(begin, only, shards):
+    gate = begin(jobs=JOBS)
+    edits(gate, "A", "py/a")
+    scout = gate.planner.start(
+        gate.world.state.front, "scout", 0, "a hint", only=only, focus=Focus(("test",))
+    )
+    gate.settle()
+    assert gate.workers.history[scout.id][0].shards == shards
     gate.play()
 
 

@@ -597,6 +597,11 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
         planned = self.only or range(self.shards)
         return [each for each in planned if each not in self.skipped] if self.skipped else planned
 
+    @property
+    def owed_shards(self) -> tuple[tuple[str, int], ...]:
+        """As in `PassesOwed`."""
+        return ((self.job, self.failure.shard),) if self.is_scoped and self.failure else ()
+
     def runs_jobs_of(self, other: "Build") -> bool:
         """Whether it skips none that the other runs. One that has yet to be scoped asks for nothing."""
         if not self.skipped or not (other.is_scoped or other.started_index):

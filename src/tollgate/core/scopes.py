@@ -70,6 +70,7 @@ def left_out(state: State, config: Config, build: Build, called: Called | None) 
         return ()
     jobs = (job for job in config.voting_jobs for _ in range(job.shards))
     needless = {shard for shard, job in enumerate(jobs) if job.name not in called.by_build}
+    needless.difference_update(*map(config.job_shards, _owed_shards(state, config, build)))
     others = _repeated_by(state, build) if build.kind == "main" else _to_make_up_for(state, config, build)
     return _left_out_by(build, others, needless)
 
@@ -99,14 +100,29 @@ def _repeated_by(state: State, control: Build) -> Iterator[Build]:
 
 def _to_make_up_for(state: State, config: Config, build: Build) -> Iterator[Build]:
     """The builds that have failed or still may, on no older base, of the trees that this one could land."""
-    own = state.candidates[build.candidate]
-    if build.kind != "chain":
-        return
-    for candidate in islice(state.lineage(own, state.root.depth), _most_carried(state, config, own)):
+    for candidate in _landed_by(state, config, build):
         for other in state.chain_builds(candidate):
-            may_fail = candidate is own and other.live and other.is_scoped
+            may_fail = candidate.id == build.candidate and other.live and other.is_scoped
             if (may_fail or other.may_have_failed) and other.base_depth >= build.base_depth:
                 yield other
+
+
+def _owed_shards(state: State, config: Config, build: Build) -> Iterator[int]:
+    """Those that failed an earlier approval, or a tree that was replaced. Its diff may have been wider."""
+    for candidate in _landed_by(state, config, build):
+        if not (change := state.changes.get(candidate.change or 0)):
+            continue
+        owed = [*change.owed_besides(None).shards]
+        for other in state.builds_of(change) if change.id in state.indexes.troubled else ():
+            is_twin = other.kind == "chain" and state.candidates[other.candidate].tree == candidate.tree
+            owed += other.owed_shards if is_twin and other.candidate != candidate.id else ()
+        yield from (shard for job, shard in owed if job == build.job)
+
+
+def _landed_by(state: State, config: Config, build: Build) -> Iterator[Candidate]:
+    """Those that its pass could land. For a control, its suspect's."""
+    if (tested := state.candidates.get(state.suspect_of(build))) and build.kind != "scout":
+        yield from islice(state.lineage(tested, state.root.depth), _most_carried(state, config, tested))
 
 
 def _most_carried(state: State, config: Config, candidate: Candidate) -> int:

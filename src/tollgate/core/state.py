@@ -387,7 +387,9 @@ class State(Struct, kw_only=True, dict=True):
         """A proof has failures enough for the most. So a push knows this, whatever ends while it is made."""
         if self.thresholds.passes_per_failure == 1 or deciding.reason not in ("tests", "timeout"):
             return NOTHING_OWED
-        return PassesOwed(MOST_PASSES, deciding.seconds if deciding.reason == "timeout" else 0.0)
+        return PassesOwed(
+            MOST_PASSES, deciding.seconds if deciding.reason == "timeout" else 0.0, deciding.owed_shards
+        )
 
     def _tally(self, candidate: Candidate) -> Tally:
         """Its change's failures on an equal tree count too, though those builds are void."""

@@ -72,10 +72,11 @@ class Tally(NamedTuple):
     owed: int = 0
     # As in `PassesOwed`.
     stopped_after: float = 0.0
+    shards: tuple[tuple[str, int], ...] = ()
 
     @property
     def left(self) -> PassesOwed:
-        return NOTHING_OWED.plus(PassesOwed(max(0, self.owed - self.passes), self.stopped_after))
+        return NOTHING_OWED.plus(PassesOwed(max(0, self.owed - self.passes), self.stopped_after, self.shards))
 
 
 def tally(
@@ -115,8 +116,12 @@ def tally(
     del weights[: limits.forgiven_failures * excuses]
     has_only_hung = not any(each.failed_index for each in failed)
     stopped_after = max((each.seconds for each in failed if has_only_hung), default=0.0)
+    shards = tuple(shard for each in failed for shard in each.owed_shards)
     return counted._replace(
-        failures=max(0, len(weights) - len(scouts)), owed=sum(weights), stopped_after=stopped_after
+        failures=max(0, len(weights) - len(scouts)),
+        owed=sum(weights),
+        stopped_after=stopped_after,
+        shards=shards,
     )
 
 
