@@ -45,8 +45,6 @@ def measure(gate: Gate, commits: list[str], connections: int) -> dict[str, float
     arguments = (api.urls[0], gate.cluster.token("approver"), connections, refused)
     (flooder := multiprocessing.Process(target=flood, args=arguments)).start()
     try:
-        while refused.value < connections and flooder.is_alive():
-            time.sleep(0.05)
         # All of its connections began at once.
         time.sleep(SETTLE_SECONDS * bool(connections))
         began, cpu, before, waits = time.monotonic(), sum(leader.cpu_times()[:2]), refused.value, []
@@ -75,9 +73,10 @@ def main(floods: list[int], approvals: int) -> None:
     with tempfile.TemporaryDirectory() as folder:
         gate = Gate(Path(folder), project := Project(Path(folder)))
         filler, *commits = project.many_commits(1 + approvals * len(floods))
+        # Nothing lands, so the class stays full.
+        gate.job = "sleep 3000"
         try:
             api = gate.up("--workers", 1, settings=SETTINGS)
-            gate.hold()
             api.ask("POST", "/v1/changes", {"commit": filler, "key": "k"}, gate.cluster.token("approver"))
             for number, connections in enumerate(floods):
                 click.echo(json.dumps(measure(gate, commits[number :: len(floods)], connections)))
