@@ -103,10 +103,12 @@ async def test_a_full_class_still_gives_every_other_answer(site):
     state = await start(site, 1)
     site.farm.held = False
     merged = await site.verdict((await approve(site, site.host.change("A"))).id)
-    await archive_until(site, lambda: merged.id not in state.changes)
     site.farm.held = True
+    await withdraw(site, withdrawn := await approve(site, site.host.change("W")))
+    await archive_until(site, lambda: state.changes.keys().isdisjoint([merged.id, withdrawn.id]))
     top = await approve(site, site.host.change("C", inner := site.host.change("B")))
-    assert (await approve(site, merged.commit)).id == merged.id
+    for ended in (merged, withdrawn):
+        assert (await approve(site, ended.commit)).id == ended.id
     assert (await approve(site, top.commit)).id == (await approve(site, top.commit, key="new")).id == top.id
     for commit in (merged.commit, inner):
         with pytest.raises(Conflict):
