@@ -10,7 +10,7 @@ from tollgate.core.effects import Dispatch, PrepareSide, Release
 from tollgate.core.gate import Gate
 from tollgate.core.model import Seat, ShardResult, Symptom
 from tollgate.core.sides import sides
-from tollgate.core.sides.model import GAVE_WAY, KEPT_SIDES, SideRequest
+from tollgate.core.sides.model import GAVE_WAY, KEPT_SHARDS, KEPT_SIDES, SideRequest
 from tollgate.core.state import State
 from tollgate.policy.registry import POLICIES
 
@@ -150,3 +150,11 @@ def test_only_the_latest_are_kept_and_advice_crowds_no_try_out(aside):
         aside.gate.sides.cancel(aside.now, aside.ask("advice").id, "not wanted")
     table = aside.state.sides
     assert (table.having("try"), len(table.having("advice"))) == ([first], KEPT_SIDES)
+
+
+def test_fewer_are_kept_if_they_have_many_shards(aside):
+    for _ in range(60):
+        side = aside.ask()
+        aside.gate.sides.assembled(aside.now, side.id, aside.state.main, "t", [Job(command="x", shards=200)])
+        aside.gate.sides.cancel(aside.now, side.id, "not wanted")
+    assert len(aside.state.sides.ended) == KEPT_SHARDS // 200

@@ -127,8 +127,18 @@ class Tries:
             " came after its backup"
         )
 
+    def _workers_for(self, side: Side) -> str:
+        if self._config.ci:
+            return "room on the CI"
+        if side.state != "waiting" or not side.shard_jobs:
+            return "spare workers"
+        jobs = (job for job in self._engine.view.job_sets.main.jobs if job.name in side.shard_jobs)
+        labels = sorted({label for job in jobs for label in job.labels})
+        needs = f", and its jobs ask for the label(s) {', '.join(labels)}" if labels else ""
+        return f"{len(side.shard_jobs)} spare worker(s) that can seal it{needs}"
+
     def _view(self, side: Side) -> TryView:
-        gate, waiting_for = self._engine.view, "spare workers"
+        gate, waiting_for = self._engine.view, self._workers_for(side)
         if side.state == "waiting" and not gate.pauses.may_build:
             waiting_for = f"builds to go on ({gate.pauses.reason})"
         elif side.state == "waiting" and (why := self._pool.why_no_tries):

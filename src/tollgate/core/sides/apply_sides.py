@@ -6,7 +6,7 @@ from msgspec.structs import asdict, replace
 
 from tollgate.core import records as r
 from tollgate.core.model import Build
-from tollgate.core.sides.model import KEPT_EXCERPTS, KEPT_SIDES, Side, SideTable
+from tollgate.core.sides.model import KEPT_EXCERPTS, KEPT_SHARDS, KEPT_SIDES, Side, SideTable
 from tollgate.core.state import State
 
 
@@ -78,7 +78,9 @@ def _end(table: SideTable, side: Side, record: r.SideEnded) -> None:
         run.state, run.reason, run.ended_at = record.state, record.reason, record.at
         del table.of_run[run.id]
     table.ended[side.id] = table.live.pop(side.id)
-    if len(table.ended) > KEPT_SIDES:
-        alike = [id for id, each in table.ended.items() if each.purpose == side.purpose]
-        for id in alike[:-KEPT_SIDES]:
-            del table.ended[id]
+    alike = [each for each in table.ended.values() if each.purpose == side.purpose]
+    count, shards = len(alike), sum(len(each.shard_jobs) for each in alike)
+    for oldest in alike[:-1]:
+        if count <= KEPT_SIDES and shards <= KEPT_SHARDS:
+            break
+        count, shards = count - 1, shards - len(table.ended.pop(oldest.id).shard_jobs)

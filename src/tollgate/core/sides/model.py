@@ -15,8 +15,8 @@ SidePurpose = Literal["try", "advice"]
 SideReason = Literal["tests", "conflict", "timeout"]
 SideEnding = Literal["passed", "failed", "cancelled", "lost"]
 
-# Of each purpose, so many are kept after their end. The oldest goes first.
-KEPT_SIDES = 500
+# Of each purpose, so many are kept after their end, with so many shards in all. The oldest goes first.
+KEPT_SIDES, KEPT_SHARDS = 500, 10_000
 # Of one side build's failed shards, so many keep the end of their log.
 KEPT_EXCERPTS = 3
 NEEDS_NO_JOB = "it needs none of the jobs"

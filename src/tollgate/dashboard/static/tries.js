@@ -50,7 +50,7 @@ export function tryPage(id) {
       document.title = `Try ${shown.id} · Tollgate`;
       patch(
         summary,
-        h("h1", {}, `Try ${shown.id} `, h("bdi", {}, titleOf(shown)), " ", pill(shown.state)),
+        h("h1", {}, `Try ${shown.id}: `, h("bdi", {}, titleOf(shown)), " ", pill(shown.state)),
         h("p.where", {}, shown.summary),
         facts({
           Commit: hash(shown.commit),
