@@ -154,6 +154,20 @@ class Story:
         self.record("build_ended", build=id, state=outcome)
         return id
 
+    def try_out(self, change: int, *, is_confined: bool = True) -> int:
+        """Returns the id of the try's run, which passes."""
+        files, side = self.files | self.edits[change], len(self.builds) + 1
+        run, tree = side + 1, self.tree(files)
+        self.builds |= dict.fromkeys((side, run), (self.root, files))
+        self.record("side_asked", side=side, request={"purpose": "try", "commit": self.commits[change]})
+        at = self.record("side_planned", side=side, run=run, base=self.main, tree=tree, job=self.job)["at"]
+        self.record("side_ended", side=side, state="passed")
+        self.ran += [
+            Ran("start", WORKERS[0], at, run, 0, tree, is_try=is_confined),
+            Ran("end", WORKERS[0], at + 1, run, 0, tree, "passed"),
+        ]
+        return run
+
     def conflict(self, change: int) -> int:
         id = self.plan(change)
         self.record("conflicted", candidate=self.builds[id][0], paths=["readme"])

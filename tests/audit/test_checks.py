@@ -77,6 +77,7 @@ def test_an_honest_day_passes_every_check(tmp_path, method):
     EarlyVerdict(story).tell()
     Appeal(story).tell()
     passed = story.build(unwanted := story.approve())
+    story.try_out(unwanted)
     story.record("refused", candidate=story.builds[passed][0], note="no keys on main")
     story.record("withdrawn", change=unwanted, note="")
     findings = story.audit()
@@ -848,6 +849,16 @@ def fails_a_change_by_a_control_that_excused_the_test(story):
     first = story.build(a := story.approve(), outcome="failed")
     control = story.build(kind="main", subject=a, quarantine=quarantines(story, "TestSum"))
     story.reject(a, first, control=control)
+
+
+@caught_by("tries")
+def lands_on_the_pass_of_a_try(story):
+    story.land(story.try_out(a := story.approve()), a)
+
+
+@caught_by("tries")
+def runs_a_try_as_a_reviewed_change(story):
+    story.try_out(story.approve(), is_confined=False)
 
 
 @caught_by("short-rule")

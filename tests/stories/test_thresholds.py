@@ -17,16 +17,22 @@ from tollgate.core.thresholds import Thresholds
 # Ids, and the sizes of what is stored or charted. To alter one takes a new format.
 OF_THE_FORMAT = {
     "BUILD_ID_GAP": 1_000_000,
+    "KEPT_EXCERPTS": 3,
+    "KEPT_SHARDS": 10_000,
+    "KEPT_SIDES": 500,
     "LEAST_PAST_PAUSE_SECONDS": 1.0,
     "LONGEST_PERIOD_SECONDS": 512,
     "LONG_RUN_SHARE": 0.98,
     "MAIN": 0,
+    "MAX_NAMED_TESTS": 10,
     "MOST_FORCED_OFF": 300,
     "MOST_OFF_MAIN": 5000,
     "MOST_PASSES": 7,
     "MOST_PAST_PAUSES": 50,
     "MOST_PERIODS": 200,
+    "MOST_SHARDS": 32,
     "MOST_STOPS": 100,
+    "MOST_WAIVERS": 100,
     "PASSES_PER_FAILURE": 2,
 }
 WITHOUT_EFFECT = {"inf"}
