@@ -24,8 +24,9 @@ from tollgate.git.objects import Objects
 from tollgate.git.trees import SUBMODULE, Entry
 from tollgate.runtime.turns import Turns
 
-# An edit of more files, or of a larger one, is not read. It counts for every test that is known by a word.
-MOST_READ_FILES, MOST_READ_BYTES = 20_000, 16 * 2**20
+# Other builds wait meanwhile, so these keep a comparison to about a second. An edit of more files counts for
+# every test, and one of more bytes for every test that is known by a word. Each word is a search of its own.
+MOST_FILES, MOST_READ_BYTES, MOST_SEARCHED_BYTES = 20_000, 32 * 2**20, 2**30
 KEPT_LISTS, KEPT_ANSWERS = 4, 50_000
 
 # By test, the last change that edits its file.
@@ -61,24 +62,21 @@ class Edits:
         differing = ((each.path.decode(errors="replace"), [each.old, each.new]) for each in edits)
         tested = Folders(objects, trees[1])
         others = ((path, [tested.entry(path.encode())]) for path in also)
+        bytes_left = min(MOST_READ_BYTES, MOST_SEARCHED_BYTES // max(1, self._owners.word_count))
         for count, (path, entries) in enumerate(chain(differing, others)):
+            # The leader does not look inside a submodule.
+            if count >= MOST_FILES or any(each.mode == SUBMODULE for each in entries):
+                return set(self._owners.tests)
             found |= self._owners.of_path(path)
-            for entry in entries:
-                found |= self._in(entry) if count < MOST_READ_FILES else self._owners.found_by_content
-                if entry.mode == SUBMODULE:
-                    # The leader does not look inside one.
-                    found |= self._owners.tests
-            if len(found) == len(self._owners.tests):
-                break
+            for entry in entries if not found >= self._owners.found_by_content else ():
+                if stat.S_ISREG(entry.mode):
+                    bytes_left -= objects.size_of(entry.id)
+                    found |= self._in(entry) if bytes_left >= 0 else self._owners.found_by_content
             await self._turns.take()
         return found
 
     def _in(self, entry: Entry) -> set[str]:
-        if not (self._owners.found_by_content and stat.S_ISREG(entry.mode)):
-            return set()
         if (tests := self._of_blob.get(entry.id)) is None:
-            if self._mirror.objects.size_of(entry.id) > MOST_READ_BYTES:
-                return set(self._owners.found_by_content)
             if len(self._of_blob) > KEPT_ANSWERS:
                 self._of_blob.clear()
             tests = self._of_blob[entry.id] = self._owners.of_content(self._mirror.objects.read(entry.id))

@@ -78,6 +78,7 @@ class Owners:
                 self._anywhere.setdefault(own.anywhere, set()).add(test)
             for word in own.words:
                 self._words.setdefault((word.encode(), own.ignores_case), set()).add(test)
+        self.word_count = len(self._words)
         self.found_by_content = frozenset[str]().union(*self._words.values())
 
     def of_path(self, path: str) -> set[str]:
