@@ -13,10 +13,11 @@ import click
 from benchmarks.plays import seed_range
 from tollgate.lab.sim import Simulation, sim_config
 from tollgate.lab.workloads.catalog import RECIPES
-from tollgate.lab.workloads.flaky_day import FlakyDayRecipe
+from tollgate.lab.workloads.flaky_day import TEST, FlakyDayRecipe
 from tollgate.lab.workloads.workload import HOUR, Quarantine, Workload
 
-WAYS = ("plain", "flaky", "quarantined", "late", "churn")
+WAYS = ("plain", "flaky", "quarantined", "unedited", "late", "churn")
+# In `unedited`, no change edits the test's file.
 # In `late`, the admin acts this far into the day. In `churn`, another test is added so often.
 LATE_SECONDS, CHURN_SECONDS = 1 * HOUR, 1 * HOUR
 
@@ -29,8 +30,11 @@ def day_of(way: str, seed: int, rate: float, hours: float | None) -> Workload:
     if hours:
         recipe = replace(recipe, day=replace(recipe.day, traffic=((hours, 350),)))
     day = recipe.draw("field", seed)
+    unedited = (day.header.components, 0)
+    if way == "unedited":
+        return Workload(day.header, (Quarantine(at=0, test=TEST, file=unedited), *day.events))
     times = range(CHURN_SECONDS, int(day.events[-1].at), CHURN_SECONDS) if way == "churn" else ()
-    others = (Quarantine(at=at, test=f"other/{at}", file=(day.header.components - 1, 0)) for at in times)
+    others = (Quarantine(at=at, test=f"other/{at}", file=unedited) for at in times)
     return Workload.in_order(day.header, *day.events, *others)
 
 

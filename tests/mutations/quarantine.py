@@ -7,9 +7,18 @@ WORKER, AUDIT = "tests/worker/test_quarantine.py", "tests/audit/test_checks.py"
 
 LISTED = {
     ("core/quarantine/lists.py", STORIES): [
-        ("a proof has today's list", "build.quarantine != state.quarantine.version", "False"),
-        ("a landed edit outdates a build", "return not build.withheld or all(", "return True or all("),
-        ("a pending proof has its verdict's list", "build.quarantine != appeal.quarantine", "False"),
+        ("a proof has today's list", "in builds if each.quarantine == version]", "in builds]"),
+        (
+            "a proof keeps what it withheld",
+            "withheld=withheld) if withheld else",
+            "withheld=withheld) if False else",
+        ),
+        (
+            "a quarantined test turns no main red",
+            'ends["failed"] > ends["passed"] + ends["running"]',
+            "False",
+        ),
+        ("a pending proof has its verdict's list", "build.quarantine == appeal.quarantine and ", ""),
     ],
     ("core/appeals/rebuilds.py", STORIES): [
         ("a lost list is not replaced", "not state.quarantine.knows(appeal.quarantine)", "False"),

@@ -95,12 +95,23 @@ def test_a_change_that_edits_the_tests_file_must_pass_it(gate):
     assert any("this change edits its file" in each for each in gate.change("B").evidence)
 
 
-def test_a_failure_behind_an_edit_is_no_evidence_once_that_edit_has_landed(gate):
+def test_a_proof_goes_on_with_its_list_when_an_edit_ahead_of_it_lands(gate):
     quarantine(gate, "other", "A/file")
     gate.is_slow = lambda build: build.change == gate.ids["A"] and gate.age < 1.2 * RUN
     a_break_is_queued(gate)
     gate.until(lambda: gate.change("B").state == "failed")
-    assert len({given(gate, each) for each in cited(gate, gate.verdict("B"))}) == 1
+    assert {given(gate, each) for each in cited(gate, gate.verdict("B"))} == {()}
+
+
+def test_a_test_that_an_edit_has_passed_by_luck_holds_nobody_up_once_that_has_landed(gate):
+    quarantine(gate, "service", "A/file")
+    gate.is_down = lambda build: build.id != first and "service" not in given(gate, build)
+    gate.approve("A")
+    first = gate.change("A").builds[0]
+    gate.goes_on(0.8 * RUN)
+    gate.approve("C")
+    gate.finish(runs=30)
+    gate.expect(merged="AC")
 
 
 def test_a_quarantine_ends_the_pause_of_a_red_main(gate):

@@ -460,9 +460,11 @@ class Gate:
         return max(self.pauses.min_workers, self._ledger.workers_wanted + unserved * self.planner.shards)
 
     def tests_withheld(self, now: float, build_id: int, withheld: tuple[Withheld, ...]) -> None:
-        """Call it before the build goes to the workers."""
+        """Call it before the build goes to the workers. What was withheld from it before stays so."""
         if (build := self._at(now).build(build_id)) and build.state == "waiting":
-            self._ledger.write(r.TestsWithheld(now, build_id, withheld))
+            by_test = {each.test: each for each in (*withheld, *build.withheld)}
+            if len(by_test) > len(build.withheld):
+                self._ledger.write(r.TestsWithheld(now, build_id, tuple(sorted(by_test.values()))))
 
     def build_started(self, now: float, build_id: int, seats: Sequence[Seat]) -> bool:
         """Whether these seats are the build's. The first placement that is reported wins."""

@@ -17,6 +17,7 @@ from tollgate.core.apply import apply
 from tollgate.core.effects import Assemble, Dispatch, Effect, Release, Scope
 from tollgate.core.job_sets import JobSets
 from tollgate.core.model import Base, Build, BuildKind, Candidate, Reason, ShardResult
+from tollgate.core.quarantine.lists import as_in_its_proof
 from tollgate.core.rules import RuleViolation, has_passed
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, proof
@@ -162,7 +163,7 @@ class Ledger:
         )
 
     def begin(self, planned: r.Planned) -> Build:
-        self.write(planned)
+        self.write(as_in_its_proof(self.state, planned) if planned.quarantine else planned)
         build, candidate = self.state.builds[planned.build], self.state.candidates[planned.candidate]
         if candidate.broken:
             self.fail(build, candidate.broken)

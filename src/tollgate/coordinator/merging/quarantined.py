@@ -95,11 +95,8 @@ class QuarantinedTests:
         if not (build.quarantine and quarantine.knows(build.quarantine)):
             return dispatch
         # A spare build was planned with its verdict's.
-        if not (build.withheld or build.is_spare) and (
-            withheld := await self._withheld(build, dispatch.tree)
-        ):
+        if not build.is_spare and (withheld := await self._withheld(build, dispatch.tree)):
             self._engine.submit(Gate.tests_withheld, build.id, withheld)
-            return replace(dispatch, quarantined=quarantine.names(build.quarantine, withheld))
         return replace(dispatch, quarantined=quarantine.names(build.quarantine, build.withheld))
 
     async def given_to_side(self, base: str, dispatch: Dispatch) -> Dispatch:

@@ -7,21 +7,56 @@ A build excuses no test whose file one of its unlanded changes edits. So a contr
 builds in the suspect's own edits, and in nothing else.
 """
 
+from collections import Counter
+from collections.abc import Iterable
+
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from tollgate.core import records as r
 from tollgate.core.appeals.model import Appeal
-from tollgate.core.model import Build, ShardResult
+from tollgate.core.model import Build, Candidate, ShardResult
 from tollgate.core.quarantine.model import Runs, Withheld, listing_of, version_of
 from tollgate.core.state import State
+from tollgate.core.verdicts import controls
 
 
-def has_todays_list(state: State, build: Build) -> bool:
-    """Whether it excuses just what a new build of its tree would. A proof counts no other."""
-    if build.quarantine != state.quarantine.version:
-        return False
-    return not build.withheld or all(still_holds(state, each) for each in build.withheld)
+def of_one_list(state: State, suspect: Candidate, builds: Iterable[Build]) -> list[Build]:
+    """Those of its builds, or of its controls, that its proof can count."""
+    version = state.quarantine.version
+    todays = [each for each in builds if each.quarantine == version]
+    if not version:
+        return todays
+    withheld, change = _withheld_in_proof(state, suspect), suspect.change or 0
+    return [each for each in todays if each.state == "waiting" or _withholds(each, withheld, change)]
+
+
+def as_in_its_proof(state: State, planned: r.Planned) -> r.Planned:
+    """A chain build or a control withholds all that its suspect's last build did."""
+    candidate = state.candidates[planned.candidate]
+    if planned.kind == "chain":
+        withheld = _withheld_in_proof(state, candidate)
+    elif planned.purpose == "control" and (suspect := state.child(candidate, planned.subject or 0)):
+        withheld = _without(planned.subject, _withheld_in_proof(state, suspect))
+    else:
+        return planned
+    return replace(planned, withheld=withheld) if withheld else planned
+
+
+def _withheld_in_proof(state: State, suspect: Candidate) -> tuple[Withheld, ...]:
+    """An edit ahead goes on counting after it has landed, or that landing would begin the proof again.
+
+    That ends if the controls mostly fail, since a quarantined test must not turn main red.
+    """
+    version, own = state.quarantine.version, reversed(state.chain_builds(suspect))
+    known = (each for each in own if each.quarantine == version and (each.started_index or each.withheld))
+    withheld = next((each.withheld for each in known), ())
+    if landed := {each.test for each in withheld if not still_holds(state, each)}:
+        alike = (each for each in controls.of(state, suspect) if landed <= _tests(each.withheld))
+        ends = Counter(each.state for each in alike)
+        if ends["failed"] > ends["passed"] + ends["running"]:
+            return tuple(each for each in withheld if each.test not in landed)
+    return withheld
 
 
 def still_holds(state: State, withheld: Withheld) -> bool:
@@ -30,12 +65,14 @@ def still_holds(state: State, withheld: Withheld) -> bool:
 
 
 def has_verdicts_list(build: Build, appeal: Appeal, change: int) -> bool:
-    """Of a build of the failed tree, or a control. One that excuses less can only speak for the change."""
-    if build.quarantine != appeal.quarantine:
-        return False
+    return build.quarantine == appeal.quarantine and _withholds(build, appeal.withheld, change)
+
+
+def _withholds(build: Build, withheld: tuple[Withheld, ...], suspect: int) -> bool:
+    """A control may hold an earlier edit of a file that the suspect edits too, and so withhold more."""
     if build.kind == "main" or build.purpose == "proof_control":
-        return _tests(build.withheld) >= _tests(_without(change, appeal.withheld))
-    return _tests(build.withheld) == _tests(appeal.withheld)
+        return _tests(build.withheld) >= _tests(_without(suspect, withheld))
+    return _tests(build.withheld) == _tests(withheld)
 
 
 def with_list_of(verdict: Appeal | Build, planned: r.Planned, *, without: int | None = None) -> r.Planned:

@@ -15,7 +15,7 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from tollgate.core.model import Build, Candidate
-from tollgate.core.quarantine.lists import has_todays_list
+from tollgate.core.quarantine.lists import of_one_list
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.tally import failed_alike
@@ -50,8 +50,8 @@ class Order:
     @staticmethod
     def of(state: State, suspect: Candidate) -> "Order":
         own = [each for each in state.builds_of(suspect) if each.kind != "main"]
-        without = [each for each in controls.of(state, suspect) if has_todays_list(state, each)]
-        tries = [each for each in state.chain_builds(suspect) if has_todays_list(state, each)]
+        without = of_one_list(state, suspect, controls.of(state, suspect))
+        tries = of_one_list(state, suspect, state.chain_builds(suspect))
         return Order(state, tries, without, own)
 
     def failed_alike(self, controls: Iterable[Build]) -> list[Build]:

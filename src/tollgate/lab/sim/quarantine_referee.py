@@ -2,7 +2,7 @@
 
 from collections.abc import Container, Mapping
 
-from tollgate.lab.sim.attempts import Attempt, Json, promise
+from tollgate.lab.sim.attempts import Attempt, Json, Path, promise
 
 
 class QuarantineReferee:
@@ -14,7 +14,9 @@ class QuarantineReferee:
         self._listed: frozenset[tuple[str, tuple[str, ...]]] = frozenset()
         # By failed change.
         self._verdicts: dict[int, Attempt] = {}
-        # By build that has yet to start: the tests whose files it edited when it was planned.
+        # By prefix and change: the tests whose files were unlanded edits when any of its builds was planned.
+        self._edited_in_proof: dict[tuple[Path | None, int], set[str]] = {}
+        # The same, by build that has yet to start.
         self._edited_at_first: dict[int, set[str]] = {}
 
     def edited(self, record: Json) -> None:
@@ -28,7 +30,10 @@ class QuarantineReferee:
     def planned(self, build: Attempt, *, repeats_a_verdict: bool) -> None:
         build.listed = self._verdicts[build.path.last].listed if repeats_a_verdict else self._listed
         if build.listed and not repeats_a_verdict:
-            self._edited_at_first[build.id] = self._edited_in(build)
+            suspect = (build.path, build.subject) if build.subject else (build.path.before, build.path.last)
+            edited = self._edited_in_proof.setdefault(suspect, set())
+            edited |= self._edited_in(build)
+            self._edited_at_first[build.id] = edited
 
     def started(self, build: Attempt, given: tuple[str, ...]) -> None:
         build.excuses, what = frozenset(given), f"build {build.id} excuses {sorted(given)}"

@@ -21,7 +21,7 @@ class QuarantinedTests:
         state = self._state
         if not ((build := state.builds.get(dispatch.build)) and build.quarantine):
             return dispatch
-        if not (build.withheld or build.is_spare):
+        if not build.is_spare:
             held = filter(None, map(state.changes.get, state.members(build)))
             unlanded = (each.id for each in held if each.state != "merged")
             editors = {test: id for id in unlanded for test in self._edited_by(build.quarantine, id)}
