@@ -333,7 +333,7 @@ def crowd(gates, workers, changes, seconds, speed, out) -> None:
             # A gate that starves shows in the figures.
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(seconds + PATIENCE_SECONDS):
-                    await asyncio.gather(*played)
+                    await asyncio.gather(*played, return_exceptions=True)
             ended = time.time()
             return {name: await events_of(cluster, name, ended) for name in names}
 
