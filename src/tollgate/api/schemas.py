@@ -82,7 +82,7 @@ class PromoteRequest(Request, frozen=True):
 
 
 class WaiveRequest(Request, frozen=True):
-    reason: Annotated[str, Meta(max_length=1000), form(r"\S", "the reason, in words")]
+    reason: Annotated[str, Meta(max_length=1000), form(r"^\s*\S", "the reason, in words")]
 
 
 class PauseRequest(Request, frozen=True):
