@@ -73,6 +73,8 @@ def test_the_servers_secrets_are_added_to_each_job():
         ("[[jobs]]\ncommand = “make”", "line 2"),
         ("<<<<<<< HEAD\n" + JOB, "line 1"),
         ("jobs = " + "[" * 5000, "nested too deeply"),
+        ("[" + "a." * 4000 + "a]", "line 1 has more than 100 dots"),
+        (JOB + f"test_pattern = '{'[a-z]' * 500}'", "2000 characters together"),
         (JOB.encode("utf-16"), "UTF-8"),
         (JOB.encode("cp1252"), "UTF-8"),
         ("version https://git-lfs.github.com/spec/v1\noid sha256:00\n", "Git LFS"),

@@ -53,7 +53,7 @@ def test_a_pull_request_is_told_why_its_edit_failed_and_of_a_waiver(new_team):
 
 def test_an_edit_lands_among_other_changes_while_the_leader_is_killed(gitea_team):
     team, gate = gitea_team, gitea_team.gate
-    start(team, "--workers", 12, "--coordinators", 3, "--store", "etcd", old=gate.job)
+    start(team, "--workers", 12, "--coordinators", 3, "--store", "etcd", test=gate.job)
     pulls = [team.open(f"work-{number}") for number in range(6)]
     pulls.insert(3, team.open("edit", {FILE: jobs(new=gate.job, lint="true")}))
     gate.hold()

@@ -51,6 +51,14 @@ LISTED = {
     ("core/apply.py", STORIES): [
         ("a withdrawal ends a waiver", "state.waivers.pop(change.commit, None)", "pass")
     ],
+    ("core/model.py", STORIES): [
+        ("a companion's failure keeps the base", " or self.companion_may_have_failed", ""),
+        (
+            "a companion's job is not told that it is a hint",
+            '"chain" if self.beside else self.kind',
+            "self.kind",
+        ),
+    ],
     ("core/appeals/rebuilds.py", STORIES): [
         ("an edit's control runs the jobs from before it", "if is_control and appeal.control_job", "if False")
     ],

@@ -141,6 +141,34 @@ def test_a_pass_of_one_set_does_not_make_up_for_a_failure_of_the_other(gate):
     gate.expect(merged="EBC")
 
 
+def test_a_companion_that_selects_tests_is_repeated_on_the_base_on_which_it_failed(begin):
+    selects = "selects_tests = true\n"
+    gate = begin(jobs_file=OLD + selects, selective=True)
+    gate.approve("A")
+    queue_edit(gate, NEW + selects, effect="breaks", found_by="old", tested_with="A")
+    gate.passes("A")
+    gate.play()
+    gate.expect(merged="A", failed="E")
+
+
+def test_a_companions_job_is_told_that_its_build_decides(gate):
+    queue_edit(gate)
+    assert gate.builds("&E")[0].job_kind == "chain"
+    gate.play()
+
+
+def test_a_job_that_an_edit_leaves_alone_keeps_its_limit_for_hangs(begin):
+    gate = begin(jobs_file=jobs(old=1, kept=1))
+    gate.approve("A")
+    for job in gate.workers.jobs:
+        gate.world.end(job, "passed", silence=3)
+    gate.settle()
+    learnt = gate.world.state.passes[1]
+    queue_edit(gate, jobs(kept=1, new=1))
+    gate.play()
+    assert gate.world.state.passes == {0: learnt}
+
+
 def test_a_second_edit_passes_the_first_ones_jobs_or_mains_once_that_is_withdrawn(gate):
     queue_edit(gate)
     queue_edit(gate, jobs(newer=1), "F")

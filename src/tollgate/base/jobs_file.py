@@ -12,6 +12,8 @@ from tollgate.base.errors import TollgateError
 from tollgate.base.validation import explain
 
 MOST_BYTES = 64 * 2**10
+# The leader reads the file between two renewals of its lease. With no such bounds, that has taken 13 seconds.
+MOST_DOTS_IN_A_LINE, MOST_PATTERN_CHARACTERS = 100, 2000
 # A refusal may quote the file, and is stored with each candidate that it fails.
 LONGEST_REFUSAL = 500
 
@@ -69,11 +71,17 @@ def _decode(content: bytes) -> tuple[Job, ...]:
         text = content.decode("utf-8-sig")
     except UnicodeDecodeError:
         raise ValueError("save it as UTF-8") from None
+    for number, line in enumerate(text.split("\n"), 1):
+        if line.count(".") > MOST_DOTS_IN_A_LINE:
+            raise ValueError(f"line {number} has more than {MOST_DOTS_IN_A_LINE} dots: break it into several")
     tables = tomllib.loads(text)
     if isinstance(tables.get("jobs"), dict):
         raise ValueError("start each job with [[jobs]], in two brackets")
     if others := sorted(tables.keys() - {"jobs"}):
         raise ValueError(f"`{others[0]}` does not belong here, since this file holds only [[jobs]]")
+    if sum(map(len, _patterns_in(tables.get("jobs")))) > MOST_PATTERN_CHARACTERS:
+        keys = "failure_pattern and test_pattern"
+        raise ValueError(f"{keys} may have {MOST_PATTERN_CHARACTERS} characters together, over all the jobs")
     try:
         jobs = msgspec.convert(tables, _File).jobs
     except msgspec.ValidationError as error:
@@ -83,6 +91,11 @@ def _decode(content: bytes) -> tuple[Job, ...]:
     for number in (number for number, job in enumerate(jobs) if "\0" in job.command):
         raise ValueError(f"jobs[{number}].command: no shell takes a NUL character")
     return jobs
+
+
+def _patterns_in(jobs: object) -> set[str]:
+    tables = (job for job in (jobs if isinstance(jobs, list) else ()) if isinstance(job, dict))
+    return {str(job.get(key, "")) for job in tables for key in ("failure_pattern", "test_pattern")}
 
 
 def _excesses(jobs: tuple[Job, ...], limits: JobLimits) -> Iterator[str]:

@@ -627,6 +627,7 @@ def _prove_machines(state: State, passed: Build, seats: Iterable[Seat]) -> None:
 
 def _note_sign(state: State, build: Build, cause: str) -> None:
     state.indexes.troubled.add(build.change)
+    apply_jobs.note_trouble(state, build)
     if cause == HUNG:
         build.silent_index = build.silent_index or state.index
     else:
@@ -659,6 +660,7 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
         build.proven_machines = len(losses.proven_machines(state, earlier))
         state.proven_at.setdefault(record.aborted_on, 0)
     build.by_error = record.by_error
+    apply_jobs.note_trouble(state, build)
     if build.ci and build.state == "passed":
         ci_losses.note_pass(state, build)
     state.trend.add_build(build, record.at, state.thresholds)

@@ -1,7 +1,8 @@
 """The transitions of the jobs that come from a jobs file, and of waivers. Only `apply` calls these."""
 
+from tollgate.base.config import Job
 from tollgate.core import records as r
-from tollgate.core.model import Candidate, Change
+from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.state import State
 
 MOST_WAIVERS = 100
@@ -38,12 +39,28 @@ def configured(state: State, record: r.Configured) -> None:
 def main_has(state: State, digest: str) -> None:
     if digest == state.job:
         return
-    state.job = digest
-    state.passes.clear()
+    old, new = (_shards_of(state, each) for each in (state.job, digest))
+    # A job that is as it was keeps the limit for hangs that it has learnt.
+    learnt = {old[shard]: passes for shard, passes in state.passes.items() if shard < len(old)}
+    state.job, state.passes = (
+        digest,
+        {shard: learnt[each] for shard, each in enumerate(new) if each in learnt},
+    )
     # An admin has waived the jobs that main had, and no others.
     state.waivers.clear()
     for id in state.queue:
         state.changes[id].waiver = None
+
+
+def _shards_of(state: State, digest: str) -> list[tuple[Job, int]]:
+    jobs = state.job_sets[digest].jobs if digest in state.job_sets else ()
+    return [(job, shard) for job in jobs if job.voting for shard in range(job.shards)]
+
+
+def note_trouble(state: State, build: Build) -> None:
+    """So the edit keeps the base on which its companion failed, as it would for a failure of its own."""
+    if build.beside and build.may_have_failed and (chain := state.builds.get(build.beside)):
+        chain.companion_may_have_failed = True
 
 
 def assembled(state: State, candidate: Candidate, record: r.Assembled) -> None:

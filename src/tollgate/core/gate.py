@@ -128,6 +128,8 @@ class Gate:
         say_sealed = not config.silent_on_sealing
         self._at(now).write(r.Elected(now, epoch, leader, thresholds=THRESHOLDS, jobs_say_sealed=say_sealed))
         finish_records(self._ledger)
+        self._policy_is_stale = True
+        self._follow_jobs()
         self._adopt_builds()
         self._partners = PartnerSearch(self._ledger, self.planner)
         self._rebuilds = Rebuilds(config, self._ledger)
@@ -135,7 +137,7 @@ class Gate:
         self._advisor = Advisor(state, self.sides)
         # The real one is made at the first step, where it may raise.
         self.policy: Policy = Idle(self._followed_jobs, state, state.memories.get(config.queue.policy, {}))
-        self._policy_is_stale, self._is_searching = True, False
+        self._is_searching = False
         self._unobserved: list[r.Record] = []
         self._noted = 0
         self._remembered = (state.index, self.policy.window)

@@ -110,6 +110,9 @@ class JobEdits:
                 # Until its own shards have ended, it may yet fail by itself.
                 if rules.has_passed(build):
                     ledger.cancel(build, f"build {own[-1].id} has not passed the other jobs")
+            elif edit.void and not (own and own[-1].live):
+                # It was kept for the proof of a pending verdict, which has builds of its own.
+                ledger.cancel(build, edit.void)
             elif not (own and own[-1].live):
                 self._start_companion(build, edit)
         for companion in companions:
@@ -134,7 +137,7 @@ class JobEdits:
 
     def _start_companion(self, build: Build, edit: Candidate) -> None:
         digest, shards = self._other_shards(build)
-        if not edit.tree or edit.void or not self._pauses.may_build:
+        if not self._pauses.may_build:
             return
         whose = "main's" if digest == edit.replaces else "its own"
         why = f"It edits the jobs, so {whose} must pass too, beside build {build.id}"

@@ -443,6 +443,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     subject: int | None = None
     # For the purpose `other_jobs`: the chain build that can't pass without it.
     beside: int | None = None
+    # Of that chain build: a test may have failed in such a companion.
+    companion_may_have_failed: bool = False
     # A red main or an outage explains whatever fails in it. It blames nobody, and shows no flake.
     excused: bool = False
     # Only a row of failures speaks for that outage. A broken change makes one too, so it helps nobody land.
@@ -506,7 +508,7 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     @property
     def may_have_failed(self) -> bool:
         """A failing test may also be what broke it off."""
-        return self.binds or bool(self.aborted_on) or self.by_error
+        return self.binds or bool(self.aborted_on) or self.by_error or self.companion_may_have_failed
 
     @property
     def may_select(self) -> bool:
@@ -538,7 +540,7 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
         """The kind that its job is told."""
         if self.is_of_appeal:
             return "main" if self.is_uncached else "chain"
-        return self.kind
+        return "chain" if self.beside else self.kind
 
     @property
     def is_of_ladder(self) -> bool:

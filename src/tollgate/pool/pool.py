@@ -62,6 +62,7 @@ class Pool:
         self._announced: tuple[int, int, LabelLimit | None] | None = None
         # Under `repo.jobs_file`: the digest of main's jobs, and what the pool lacks for others.
         self._followed, self._shortages = "", dict[str, str]()
+        self._followed_config = config
         self._inbox: deque[tuple[str, News]] = deque()
         self._woken = asyncio.Event()
         self._results_due = asyncio.Event()
@@ -116,8 +117,8 @@ class Pool:
 
     def follow_jobs(self, digest: str, of_main: Config) -> None:
         """Under `repo.jobs_file`, the pool is counted and shared out by main's jobs."""
-        if digest != self._followed:
-            self._followed, self._announced = digest, None
+        if digest != self._followed or of_main is not self._followed_config:
+            self._followed, self._followed_config, self._announced = digest, of_main, None
             self._reconciler.follow_jobs(digest, of_main)
             if self._fairness:
                 self._fairness.follow_jobs(of_main)

@@ -235,8 +235,8 @@ class Leader:
         )
 
     def _follow_jobs(self) -> None:
-        if self.engine.state.job_rules and isinstance(self.pool, Pool):
-            self.pool.follow_jobs(self.engine.state.job, self.engine.view.job_sets.main)
+        if (of_main := self.engine.view.job_sets.main).jobs_file and isinstance(self.pool, Pool):
+            self.pool.follow_jobs(self.engine.state.job, of_main)
 
     def _holds_branch(self) -> bool:
         return self._takeover.branch is BranchState.HOLDING

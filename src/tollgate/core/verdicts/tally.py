@@ -138,7 +138,10 @@ def _failed_scouts(own: Sequence[Build], limits: Thresholds) -> list[Build]:
         return []
     scouts = [each for each in own if each.kind == "scout" and each.purpose != "ladder"]
     passes = sum(each.state == "passed" and not (each.only or each.focus or each.beside) for each in scouts)
-    return [each for each in scouts if _counts_against(each)][passes // limits.passes_per_failure :]
+    failed = [each for each in scouts if _counts_against(each)]
+    # Other scouts lack the jobs of an edit's companion.
+    companions = [each for each in failed if each.beside]
+    return [each for each in failed if not each.beside][passes // limits.passes_per_failure :] + companions
 
 
 def _counts_against(build: Build) -> bool:

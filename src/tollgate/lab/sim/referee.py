@@ -482,7 +482,8 @@ class Referee:
             build.is_troubled = True
             build.failed_on.add(build.machines[build.shards.index(result["shard"])])
             build.named.update(filter(None, [result.get("test")]))
-        if build.kind == "chain" and result["outcome"] != "passed" and self._selects_tests:
+        decides = build.kind == "chain" or build.purpose == "other_jobs"
+        if decides and result["outcome"] != "passed" and self._selects_tests:
             self._failures[build.candidate].append(build)
 
     def _on_build_ended(self, record: Json) -> None:

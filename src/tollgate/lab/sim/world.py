@@ -70,7 +70,7 @@ class Leader:
         self.quarantined = QuarantinedTests(gate)
         self.to_list: list[int] = []
         self.side_builds: list[int] = []
-        self.followed_jobs = ""
+        self.followed_jobs = config
         self.to_scope: list[Scope] = []
         self.push: Landing | None = None
         # How the host answered a push whose outcome the gate has not been told.
@@ -293,10 +293,10 @@ class World:
             self.on_record(record)
 
     def _follow_jobs(self) -> None:
-        leader, digest = self.leader, self.state.job
-        if self.state.job_rules and digest != leader.followed_jobs:
-            leader.followed_jobs = digest
-            leader.scheduler.reconciler.follow_jobs(digest, self.gate.job_sets.main)
+        leader, of_main = self.leader, self.gate.job_sets.main
+        if of_main is not leader.followed_jobs:
+            leader.followed_jobs = of_main
+            leader.scheduler.reconciler.follow_jobs(self.state.job, of_main)
             if self.referee.terms.workers:
                 self.report_pool()
 
