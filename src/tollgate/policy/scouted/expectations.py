@@ -6,6 +6,7 @@ from typing import NamedTuple
 from tollgate.policy.landing import landing_pass
 from tollgate.policy.scouted import verdicts
 from tollgate.policy.scouted.blame import Hunt
+from tollgate.policy.scouted.edits import chance_by_old_jobs
 from tollgate.policy.scouted.line import Entry
 from tollgate.policy.scouted.round import Round
 from tollgate.policy.scouted.weighing import PAIR
@@ -47,6 +48,8 @@ def expect(round: Round) -> Generator[int, None, int]:
         tried = entry.candidate and entry.candidate.builds and not entry.unmergeable and line.laid(entry)
         known = verdicts.known_outcome(round, tried) if tried else None
         chance = round.blame.chance(entry) if known is None else known
+        if known is None and entry.candidate and entry.candidate.replaces:
+            chance = max(chance, chance_by_old_jobs(round.planner.state, entry.change))
         if chance and _will_be_carried(round, entry):
             known = chance = 0.0
         entry.chance = chance
