@@ -1,4 +1,4 @@
-"""An edit of the jobs may fail only those from before it. No build behind it runs them, so blame clears it."""
+"""An edit of the jobs may fail only those from before it. No other build runs them, so blame clears it."""
 
 from tollgate.core.model import Change
 from tollgate.core.state_view import StateView
