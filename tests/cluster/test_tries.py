@@ -214,4 +214,9 @@ def test_a_try_runs_those_of_mains_jobs_that_it_needs_and_gets_no_other_jobs_sec
     assert [each["job"] for each in tried["build"]["shards"]] == ["code"]
     assert gate.cli("logs", "--try", tried["id"]).stdout.split("\n")[-3:] == ["got::", "test_flaky", ""]
     weaker = project.branch("weaker", {"jobs.toml": JOBS_FILE.replace("false", "true")}, on=main)
-    assert "in job docs" in gate.json("try", weaker, "--wait", status=1)["summary"]
+    assert tried["edited_jobs"] == []
+    tried = gate.json("try", weaker, "--wait", status=1)
+    assert "in job docs" in tried["summary"] and "own version of job docs is NOT tried" in tried["summary"]
+    broken = project.branch("broken", {"jobs.toml": JOBS_FILE.replace("paths", "path")}, on=main)
+    tried = gate.json("try", broken, "--wait", status=1)
+    assert (tried["reason"], tried["build"]) == ("jobs_file", None) and "jobs.toml: " in tried["summary"]

@@ -37,9 +37,11 @@ LISTED = {
     ],
     ("worker/sandbox/sandbox.py", CLUSTER): [
         ("a try gets no file of secrets", "confined.withhold_secret_files(mounts)", "pass"),
-        ("a try gets no socket", "sockets = confined.sockets(sockets)", "pass"),
         ("a try gets no port", "self.confined.ports if self.confined else None", "None"),
         ("a try writes no shared cache", ", self._tries_caches)", ")"),
+    ],
+    ("worker/sandbox/sandbox.py", WORKER): [
+        ("a try gets no socket", "sockets = confined.sockets(sockets)", "pass")
     ],
     ("worker/sandbox/outbound.py", WORKER): [
         (

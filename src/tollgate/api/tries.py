@@ -28,7 +28,9 @@ class TryView(Struct, kw_only=True):
     conflicts: tuple[str, ...]
     # The failed tests, as far as the jobs name them.
     tests: list[str]
-    # Why it has no result, or why its last run was stopped.
+    # The jobs that its commit adds or edits. It runs them as main has them, if at all.
+    edited_jobs: tuple[str, ...]
+    # Why it has no result, why its last run was stopped, or what is wrong with its jobs file.
     note: str
     # Where it stands, in sentences.
     summary: str

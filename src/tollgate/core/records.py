@@ -649,6 +649,7 @@ class SidePlanned(Fact, frozen=True):
     # The job of each shard.
     shard_jobs: tuple[str, ...]
     priority: int
+    edited_jobs: tuple[str, ...] = ()
 
 
 class SideStarted(Fact, frozen=True, omit_defaults=True):

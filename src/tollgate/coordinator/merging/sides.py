@@ -10,11 +10,13 @@ import structlog
 
 from tollgate.base.config import Config, Job
 from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.base.jobs_file import BadJobsFile
 from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.merging.quarantined import QuarantinedTests
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Dispatch, PrepareSide
 from tollgate.core.sides.model import Side
+from tollgate.git.merge.jobs_files import JobsFiles
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.mirror.mirror import Main, Mirror
@@ -41,7 +43,7 @@ class SideMerges:
     ) -> None:
         self._config, self._engine, self._table = config, engine, engine.state.sides
         self._mirror, self._merger, self._executor, self._main = mirror, merger, executor, main
-        self._quarantined = quarantined
+        self._quarantined, self._jobs_files = quarantined, JobsFiles(config, mirror.objects)
         self._to_do = asyncio.Queue[PrepareSide | Dispatch]()
         # By side build. The mirror keeps a merge for as long as it is held.
         self._merged: dict[int, Merged] = {}
@@ -94,10 +96,16 @@ class SideMerges:
             paths = merged.paths
             submit(lambda gate, now: gate.sides.conflicted(now, side.id, paths))
             return
+        own = self._jobs_files.in_tree(merged.tree) if side.purpose == "try" else None
+        if isinstance(own, BadJobsFile):
+            submit(lambda gate, now: gate.sides.broke_jobs_file(now, side.id, str(own)))
+            return
+        of_main = self._engine.view.job_sets.main.jobs
+        edited = tuple(job.name for job in own.jobs if job not in of_main) if own else ()
         self._merged = {id: each for id, each in self._merged.items() if id in self._table.live}
         self._merged[side.id], tree = merged, merged.tree
         jobs = None if self._config.ci else await self.jobs_for(side, base, tree)
-        submit(lambda gate, now: gate.sides.assembled(now, side.id, base, tree, jobs))
+        submit(lambda gate, now: gate.sides.assembled(now, side.id, base, tree, jobs, edited))
 
     async def jobs_for(self, side: Side, base: str, tree: str) -> Sequence[Job]:
         """`tree` is its commit merged into `base`, which is a commit of main."""

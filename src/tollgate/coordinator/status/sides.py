@@ -38,6 +38,7 @@ def try_view(config: Config, side: Side, waiting_for: str, *, is_main_red: bool)
         reason=side.reason,
         conflicts=side.conflicts,
         tests=[*dict.fromkeys(test for each in build.shards for test in each.tests)] if build else [],
+        edited_jobs=side.edited_jobs,
         note=side.note,
         summary="",
         build=build,
@@ -46,6 +47,11 @@ def try_view(config: Config, side: Side, waiting_for: str, *, is_main_red: bool)
     if is_main_red and view.reason in ("tests", "timeout"):
         view.summary += (
             f" {config.repo.branch} itself is failing just now, so this commit may not be the cause."
+        )
+    if view.edited_jobs:
+        view.summary += (
+            f" Its own version of job {_some([*view.edited_jobs])} is NOT tried, since a try runs only the"
+            f" jobs of {config.repo.branch}."
         )
     return view
 
@@ -65,6 +71,8 @@ def _summary(view: TryView, branch: str, waiting_for: str) -> str:
             return f"It passed {on}."
         case "failed" if view.reason == "conflict":
             return f"It conflicts with {branch}{f' in {_some([*view.conflicts])}' if view.conflicts else ''}."
+        case "failed" if view.reason == "jobs_file":
+            return f"It leaves the jobs file missing or invalid. {view.note}"
         case "failed":
             where = "on the CI" if view.build and view.build.ci else f"in job {failed}"
             tests = f": {_some(view.tests)}" if view.tests else ""

@@ -54,6 +54,7 @@ def _run(side: Side) -> Build:
 
 def _plan(side: Side, record: r.SidePlanned) -> None:
     side.runs, side.tree, side.shard_jobs = side.runs + 1, record.tree, record.shard_jobs
+    side.edited_jobs = record.edited_jobs
     side.run = Build(
         id=record.run,
         kind="scout",

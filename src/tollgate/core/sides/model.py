@@ -12,7 +12,7 @@ from tollgate.core.model import Build, BuildState, ShardResult
 
 # Nobody has reviewed the code of a `try`. An `advice` runs an approved change's jobs that do not vote.
 SidePurpose = Literal["try", "advice"]
-SideReason = Literal["tests", "conflict", "timeout"]
+SideReason = Literal["tests", "conflict", "timeout", "jobs_file"]
 SideEnding = Literal["passed", "failed", "cancelled", "lost"]
 
 # Of each purpose, so many are kept after their end, with so many shards in all. The oldest goes first.
@@ -50,6 +50,8 @@ class Side(SideRequest, kw_only=True):
     # Of that run: its tree, and the job of each shard.
     tree: str = ""
     shard_jobs: tuple[str, ...] = ()
+    # The jobs that a try's commit adds or edits. It runs them as main has them, if at all.
+    edited_jobs: tuple[str, ...] = ()
     # How many runs have been planned, and how many of those were lost.
     runs: int = 0
     losses: int = 0

@@ -78,7 +78,15 @@ class Sides:
 
     # The answers to `PrepareSide`.
 
-    def assembled(self, now: float, id: int, base: str, tree: str, jobs: Sequence[Job] | None) -> None:
+    def assembled(
+        self,
+        now: float,
+        id: int,
+        base: str,
+        tree: str,
+        jobs: Sequence[Job] | None,
+        edited: tuple[str, ...] = (),
+    ) -> None:
         """`jobs` are those that it is to run. None: a team's CI runs it."""
         if not (side := self._unplanned(now, id)):
             return
@@ -86,8 +94,8 @@ class Sides:
         if not shard_jobs:
             self._end(side, "cancelled", note=NEEDS_NO_JOB)
             return
-        run, priority = self._state.next_build, PRIORITIES[side.purpose]
-        self._ledger.write(r.SidePlanned(now, id, run, base, tree, self._state.job, shard_jobs, priority))
+        run, digest, priority = self._state.next_build, self._state.job, PRIORITIES[side.purpose]
+        self._ledger.write(r.SidePlanned(now, id, run, base, tree, digest, shard_jobs, priority, edited))
         secrets = {name for job in self._ledger.job_sets.main.jobs for name in job.secrets}
         aside = Aside(tuple(jobs or ()), side.purpose == "try", tuple(sorted(secrets)))
         self._ledger.effects.append(
@@ -97,6 +105,10 @@ class Sides:
     def conflicted(self, now: float, id: int, paths: Sequence[str], note: str = "") -> None:
         if side := self._unplanned(now, id):
             self._end(side, "failed", "conflict", note, tuple(paths[:MOST_NAMED_CONFLICTS]))
+
+    def broke_jobs_file(self, now: float, id: int, how: str) -> None:
+        if side := self._unplanned(now, id):
+            self._end(side, "failed", "jobs_file", how)
 
     def not_assembled(self, now: float, id: int, why: str) -> None:
         """For good, as when its commit is gone."""
