@@ -21,6 +21,8 @@ def lint_ends(gate: Story, name: str, outcome: str, test: str | None = None) -> 
     core.sides.assembled(now, id, side.onto, "tree", [LINT])
     core.build_started(now, side.run.id, [Seat("spare", "machine")])
     result = ShardResult(shard=0, worker="spare", tree="tree", outcome=outcome, seconds=1, test=test)
+    if outcome == "passed":
+        gate.world.referee.sides.vouched_for.add(side.run.id)
     core.shard_ended(now, side.run.id, result)
     gate.settle()
 
