@@ -8,7 +8,7 @@ from concurrent.futures import ProcessPoolExecutor
 import click
 
 from tests.simulation.appeals import Appeals
-from tests.simulation.by_paths import ByPaths
+from tests.simulation.by_paths import ByPaths, WithAdvice
 from tests.simulation.early_verdicts import EarlyVerdicts
 from tests.simulation.job_edits import JobEdits
 from tests.simulation.large_pool import LargePool
@@ -41,6 +41,7 @@ def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
 @click.option("--appeals", is_flag=True, help="Instead: with verdicts that are overturned.")
 @click.option("--early", is_flag=True, help="Instead: with verdicts that come before their proofs.")
 @click.option("--paths", is_flag=True, help="Instead: with jobs that have `paths`.")
+@click.option("--advice", is_flag=True, help="Instead: those, tries, and a job that does not vote.")
 @click.option("--tries", is_flag=True, help="Instead: amid try builds.")
 @click.option("--quarantine", is_flag=True, help="Instead: while an admin keeps editing the quarantine list.")
 @click.option("--edits", is_flag=True, help="Instead: with a jobs file that changes edit.")
@@ -56,6 +57,7 @@ def main(
     appeals: bool,
     early: bool,
     paths: bool,
+    advice: bool,
     tries: bool,
     quarantine: bool,
     edits: bool,
@@ -65,7 +67,7 @@ def main(
     kind = SlowOrigin if slow_origin else MovedShards if moves else kind
     kind = RefusingHost if refusals else Appeals if appeals else kind
     kind = EarlyVerdicts if early else ByPaths if paths else kind
-    kind = WithTries if tries else kind
+    kind = WithTries if tries else WithAdvice if advice else kind
     kind = Quarantines if quarantine else kind
     kind = JobEdits if edits else kind
     runs = [(seed, policy, kind) for seed in range(first, first + seeds) for policy in policies]

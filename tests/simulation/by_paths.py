@@ -4,7 +4,10 @@ from msgspec.structs import replace
 
 from tests.simulation.large_pool import LargePool
 from tests.simulation.origin import Patch
+from tests.simulation.with_tries import WithTries
 from tollgate.base.config import Config
+from tollgate.core.records import Record, SideEnded
+from tollgate.protocol.messages import Start
 
 FOLDERS = ("go", "py", "docs")
 
@@ -48,3 +51,20 @@ class ByPaths(LargePool):
     def _drain(self) -> None:
         self.world.scopes_at_once = True
         super()._drain()
+
+
+class WithAdvice(ByPaths, WithTries):
+    """Amid tries, and with a fourth job, which does not vote and gives any result at all."""
+
+    def _draw_config(self, seed: int, policy: str) -> Config:
+        config = super()._draw_config(seed, policy)
+        return replace(config, jobs=(replace(config.jobs[0], name="lint", voting=False), *config.jobs))
+
+    def _require_confined(self, order: Start) -> None:
+        if not (order.job.voting or order.held.build in self._runs):
+            raise AssertionError(f"build {order.held.build} runs a job that does not vote")
+
+    def _note(self, record: Record) -> None:
+        super()._note(record)
+        if isinstance(record, SideEnded) and self.world.state.sides.get(record.side).purpose == "advice":
+            self.world.referee.seen[f"advice {record.state}"] += 1

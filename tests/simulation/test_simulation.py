@@ -3,7 +3,7 @@ from collections import Counter
 import pytest
 
 from tests.simulation.appeals import Appeals
-from tests.simulation.by_paths import ByPaths
+from tests.simulation.by_paths import ByPaths, WithAdvice
 from tests.simulation.early_verdicts import EarlyVerdicts
 from tests.simulation.job_edits import JobEdits
 from tests.simulation.large_pool import LargePool, SmallestLargePool
@@ -83,6 +83,10 @@ def test_they_hold_when_lost_shards_run_again_alone(policy):
 @pytest.mark.parametrize("policy", POLICY_NAMES)
 def test_they_hold_when_jobs_have_paths(policy):
     assert play(policy, 0, ByPaths, "--paths")["skipped some jobs"] > SEEDS_PER_TEST
+
+
+def test_they_hold_when_a_job_does_not_vote():
+    assert play("scouted", 0, WithAdvice, "--advice")["advice failed"] > SEEDS_PER_TEST
 
 
 @pytest.mark.parametrize("policy", POLICY_NAMES)

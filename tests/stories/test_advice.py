@@ -1,10 +1,9 @@
-"""Jobs with `voting = false`. These stories play the part of the side builds' executor themselves."""
+"""Jobs with `voting = false`. A side build is merged only when the story says so."""
 
 from msgspec.structs import replace
 
 from tests.stories.story import Story
 from tollgate.base.config import Job
-from tollgate.core.model import Seat, ShardResult
 from tollgate.core.sides import advisor
 from tollgate.core.sides.advice import advice_on
 
@@ -16,15 +15,10 @@ def advice(gate: Story, name: str) -> list[tuple[str, str]]:
 
 
 def lint_ends(gate: Story, name: str, outcome: str, test: str | None = None) -> None:
-    core, now, id = gate.world.gate, gate.world.now, gate.change(name).advice[0].side
-    side = gate.world.state.sides.live[id]
-    core.sides.assembled(now, id, side.onto, "tree", [LINT])
-    core.build_started(now, side.run.id, [Seat("spare", "machine")])
-    result = ShardResult(shard=0, worker="spare", tree="tree", outcome=outcome, seconds=1, test=test)
-    if outcome == "passed":
-        gate.world.referee.sides.vouched_for.add(side.run.id)
-    core.shard_ended(now, side.run.id, result)
+    side = gate.world.state.sides.live[gate.change(name).advice[0].side]
+    gate.world.merge_side_build(side.id)
     gate.settle()
+    gate.shard_ends(gate.workers.history[side.run.id][0], 0, outcome, test)
 
 
 def test_a_change_lands_without_waiting_for_it_and_keeps_its_later_result(begin, policy):

@@ -175,6 +175,8 @@ class JobsFileView(Struct):
     # The names of those that main has. There are none while its file is missing or invalid.
     jobs: list[str]
     limits: JobLimits
+    # Those of them that have `voting = false`.
+    not_voting: list[str] = []
 
 
 class Actions(Struct):

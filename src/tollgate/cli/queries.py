@@ -160,7 +160,10 @@ def _print_summary(summary: Mapping[str, Any]) -> None:
             ("workers", f"{workers['busy']:,} busy of {workers['live']:,} live"),
         ]
     if jobs_file := summary.get("jobs_file"):
-        rows.append(("jobs", f"{', '.join(jobs_file['jobs']) or 'none'}, from {jobs_file['path']}"))
+        names = (
+            each + " (no vote)" * (each in jobs_file.get("not_voting", ())) for each in jobs_file["jobs"]
+        )
+        rows.append(("jobs", f"{', '.join(names) or 'none'}, from {jobs_file['path']}"))
     if pending := summary.get("pending_verdicts"):
         rows.append(("failures", f"{pending:,} {NOT_CONFIRMED}"))
     flag = gate_flag(summary.get("gate"))

@@ -193,7 +193,12 @@ async def check_jobs_file(config: Config) -> str:
 
 
 def jobs_in_words(config: Config) -> str:
-    return f"a build runs {', '.join(job.name for job in config.jobs)} on {config.shards} worker(s)"
+    some = ", as its diff calls for them," if config.has_paths else ""
+    build = (
+        f"a build runs {', '.join(job.name for job in config.voting_jobs)}{some} on {config.shards} worker(s)"
+    )
+    others = ", ".join(job.name for job in config.jobs if not job.voting)
+    return f"{build}. Without a vote, on spare workers: {others}" if others else build
 
 
 async def check_forge(config: Config) -> str:

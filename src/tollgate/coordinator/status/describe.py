@@ -203,7 +203,11 @@ def _last_words(excerpt: str) -> str:
 
 def describe_jobs_file(of_main: Config) -> JobsFileView | None:
     path = of_main.repo.jobs_file
-    return JobsFileView(path, [job.name for job in of_main.jobs], of_main.job_limits) if path else None
+    names, not_voting = (
+        [job.name for job in of_main.jobs],
+        [job.name for job in of_main.jobs if not job.voting],
+    )
+    return JobsFileView(path, names, of_main.job_limits, not_voting) if path else None
 
 
 def _job_names(config: Config, build: Build) -> list[str]:

@@ -501,7 +501,8 @@ class World:
         if conflicts := origin.conflicts(origin.trees[tree], side.commit):
             sides.conflicted(self.now, id, conflicts)
         else:
-            jobs = [job for job in self.gate.job_sets.main.jobs if job.name in (side.jobs or [job.name])]
+            own = self.gate.job_sets.main
+            jobs = [job for job in own.jobs if job.name in side.jobs] if side.jobs else own.voting_jobs
             sides.assembled(self.now, id, base, origin.trees.add_to(tree, origin.ancestry(side.commit)), jobs)
 
     def scope(self, scope: Scope) -> None:
