@@ -12,8 +12,6 @@ class SideReferee:
         # By side build that has not ended: its present run, if any.
         self.open: dict[int, Json | None] = {}
         self._last_id = 0
-        # The runs that a story has passed by hand, on no worker.
-        self.vouched_for: set[int] = set()
 
     def stored(self, record: Json) -> None:
         match record["type"]:
@@ -34,5 +32,4 @@ class SideReferee:
     def _has_passed(self, planned: Json) -> bool:
         passes = {(shard, "passed") for shard in range(len(planned["shard_jobs"]))}
         runs = self._workers.history.get(planned["run"], ())
-        has_run = any(run.tree == planned["tree"] and passes <= run.told for run in runs)
-        return has_run or planned["run"] in self.vouched_for
+        return any(run.tree == planned["tree"] and passes <= run.told for run in runs)
