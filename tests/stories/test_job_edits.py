@@ -110,6 +110,19 @@ def test_it_fails_by_either_set_and_those_behind_land_on_the_old(begin, policy, 
         assert ran(gate, gate.workers.history[gate.change(name).build][-1]) == [job]
 
 
+def test_the_line_soon_goes_on_without_an_edit_that_fails_only_the_old_jobs(begin):
+    gate = begin("scouted", jobs_file=OLD, workers=300)
+    gate.approve("A")
+    queue_edit(gate, effect="breaks", found_by="old")
+    gate.approve("B")
+    gate.passes("AEB")
+    gate.fails("&AE", test="renamed")
+    gate.wait(120)
+    assert "AB" in gate.running
+    gate.play()
+    gate.expect(merged="AB", failed="E")
+
+
 def test_a_new_job_that_main_would_fail_fails_the_edit_and_not_main(gate):
     gate.pushes_to_main("X", effect="breaks", found_by="new")
     queue_edit(gate)

@@ -183,6 +183,15 @@ class Planner:
         return self._ledger.begin(replace(planned, focus=focus) if focus else planned)
 
     @fatal_errors
+    def scout_old_jobs(self, edit: Candidate, priority: int, why: str) -> Build:
+        """Runs the jobs from before an edit on its tree. Like any scout, it is only a hint."""
+        rules.check_start(self._state, edit, "scout", (), self.shards)
+        rules.require(edit.replaces, "that candidate does not edit the jobs")
+        planned = self._ledger.planned(edit, "scout", priority, why, diffs.main_as_base(self._state))
+        shards = self._ledger.job_sets.shards(edit.replaces)
+        return self._ledger.begin(replace(planned, job=edit.replaces, shards=shards, purpose="other_jobs"))
+
+    @fatal_errors
     def prioritize(self, build: Build, priority: int) -> None:
         """Moves a build that still waits for its merge or for workers."""
         if build.state == "waiting" and build.priority != priority:

@@ -67,7 +67,7 @@ class ShortRule:
     def is_vetoed(self) -> bool:
         """By what its own builds and controls show. The full proof must then come first."""
         order = self._order
-        whole = (each for each in order.own if not (each.only or each.focus or each.beside))
+        whole = (each for each in order.own if not (each.only or each.focus or each.purpose == "other_jobs"))
         if self._state.health == "red" or any(each.state == "passed" for each in whole):
             return True
         causes = Counter(each.failure.cause for each in order.controls if each.failure and not each.excused)

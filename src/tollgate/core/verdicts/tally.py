@@ -137,7 +137,8 @@ def _failed_scouts(own: Sequence[Build], limits: Thresholds) -> list[Build]:
     if limits.passes_per_failure == 1:
         return []
     scouts = [each for each in own if each.kind == "scout" and each.purpose != "ladder"]
-    passes = sum(each.state == "passed" and not (each.only or each.focus or each.beside) for each in scouts)
+    whole = (each for each in scouts if not (each.only or each.focus or each.purpose == "other_jobs"))
+    passes = sum(each.state == "passed" for each in whole)
     failed = [each for each in scouts if _counts_against(each)]
     # Other scouts lack the jobs of an edit's companion.
     companions = [each for each in failed if each.beside]

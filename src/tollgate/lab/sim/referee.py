@@ -92,6 +92,7 @@ class Referee:
         self._jobs = JobsReferee(origin, self._runs)
         # The candidate that stands for main.
         self._root = 0
+        self._companions: set[int] = set()
         self.pending = PendingReferee(self.builds, self._builds_of)
         self._quarantine = QuarantineReferee(self._approvals, self.endings)
         # By failed change: main at its verdict.
@@ -384,6 +385,7 @@ class Referee:
         self._quarantine.planned(build, repeats_a_verdict=bool(probe))
         if beside := record.get("beside"):
             self._jobs.companions[beside].append(build)
+            self._companions.add(id)
         promise(4, probe or not self._is_void(build), f"build {id} was void from the start")
         if probe and build.purpose != "partner":
             build.is_uncached = record["is_uncached"]
@@ -482,7 +484,7 @@ class Referee:
             build.is_troubled = True
             build.failed_on.add(build.machines[build.shards.index(result["shard"])])
             build.named.update(filter(None, [result.get("test")]))
-        decides = build.kind == "chain" or build.purpose == "other_jobs"
+        decides = build.kind == "chain" or build.id in self._companions
         if decides and result["outcome"] != "passed" and self._selects_tests:
             self._failures[build.candidate].append(build)
 

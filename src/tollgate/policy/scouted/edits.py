@@ -1,17 +1,20 @@
 """An edit of the jobs may fail only those from before it. No other build runs them, so blame clears it."""
 
-from tollgate.core.model import Change
+from tollgate.core.model import Candidate
 from tollgate.core.state_view import StateView
+from tollgate.policy.scouted.looks import PRIORITY
+from tollgate.policy.scouted.round import Round
 
 # After one failure, the builds on top of it are still worth keeping.
 AFTER_ONE_FAILURE = 0.8
+WHY = "It edits the jobs, so this takes an early look at it with main's"
 
 
-def chance_by_old_jobs(state: StateView, change: Change) -> float:
+def chance_by_old_jobs(state: StateView, edit: Candidate) -> float:
     """That it fails those, by the trees on which its own jobs have shown nothing."""
     old, troubled = [], set[int]()
-    for build in state.builds_of(change):
-        if build.job == state.candidates[build.candidate].replaces:
+    for build in () if edit.is_waived else state.builds_of(state.changes[edit.change or 0]):
+        if build.job == edit.replaces:
             old.append(build)
         elif build.binds:
             troubled.add(build.candidate)
@@ -19,3 +22,23 @@ def chance_by_old_jobs(state: StateView, change: Change) -> float:
     if not failed or any(each.state == "passed" and each.id > failed[0].id for each in old):
         return 0.0
     return 1.0 if failed[1:] else AFTER_ONE_FAILURE
+
+
+def look_at_edits(round: Round, edits: set[int]) -> None:
+    """Each gets one look, on main alone, unless a chain build has come first. It then leaves `edits`."""
+    planner, state = round.planner, round.planner.state
+    for id in sorted(edits):
+        change = state.changes.get(id)
+        if (
+            not change
+            or change.state != "queued"
+            or any(b.purpose == "other_jobs" for b in state.builds_of(change))
+        ):
+            edits.discard(id)
+        elif planner.is_large and round.has_room_for_scouts(1, ()):
+            alone = planner.extend(state.root, change)
+            planner.assemble(alone)
+            if alone.tree or alone.broken:
+                edits.discard(id)
+            if alone.replaces and not (alone.is_waived or state.chain_builds(alone)):
+                planner.scout_old_jobs(alone, PRIORITY, WHY)

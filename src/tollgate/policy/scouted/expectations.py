@@ -49,7 +49,7 @@ def expect(round: Round) -> Generator[int, None, int]:
         known = verdicts.known_outcome(round, tried) if tried else None
         chance = round.blame.chance(entry) if known is None else known
         if known is None and entry.candidate and entry.candidate.replaces:
-            chance = max(chance, chance_by_old_jobs(round.planner.state, entry.change))
+            chance = max(chance, chance_by_old_jobs(round.planner.state, entry.candidate))
         if chance and _will_be_carried(round, entry):
             known = chance = 0.0
         entry.chance = chance

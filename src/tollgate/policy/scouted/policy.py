@@ -18,6 +18,7 @@ from tollgate.policy.scouted import short_runs, sieves, verdicts
 from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.cancel import cut, make_way
 from tollgate.policy.scouted.chain import Chain
+from tollgate.policy.scouted.edits import look_at_edits
 from tollgate.policy.scouted.evidence import Evidence
 from tollgate.policy.scouted.expectations import expect
 from tollgate.policy.scouted.futures import build_futures
@@ -45,8 +46,8 @@ ON_MAIN = (WHY[FIRST], ALONE, sieves.ON_MAIN, short_runs.ALONE)
 
 
 def _is_read(build: Build) -> bool:
-    # A companion that passes may lack the very job that fails its tree.
-    if build.beside and not build.binds:
+    # Its pass may lack the very job that fails its tree.
+    if build.purpose == "other_jobs" and not build.binds:
         return False
     return not (build.is_spare or build.purpose == "canary" or build.is_of_ladder)
 
@@ -62,6 +63,8 @@ class Scouted:
         self.evidence = Evidence(state, self.line, config.shards)
         self.blame = Blame(self.evidence, self.line, self.traits, tuning)
         self._looks = Looks(self.line, config.queue)
+        # The changes that were seen to edit the jobs, and may lack a look with main's.
+        self._edits: set[int] = set()
         self._probes = Probes(self._looks)
         self._short_runs = short_runs.ShortRuns(self._looks)
         self._window = Window(config.queue, self.traits.window)
@@ -112,6 +115,8 @@ class Scouted:
         self.line.note(record)
         if isinstance(record, r.Assembled):
             self._has_news |= self.line.cursor < self.line.end
+            if record.jobs and (edit := state.candidates.get(record.candidate)):
+                self._edits.add(edit.change or 0)
             return
         self._learner.note(record, self._straggling)
         # If that began a round, one stage could plan a build and another cancel it without end.
@@ -272,6 +277,7 @@ class Scouted:
         yield from self._looks.recall(round)
         make_way(round)
         yield from chain.build_needed(tuning.build_at[1], -1 - planner.capacity // 25)
+        look_at_edits(round, self._edits)
         yield from self._short_runs.send(round)
         yield from self._probes.send(round)
         yield from self._looks.send(round, SURVEY)
