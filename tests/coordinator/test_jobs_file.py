@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.coordinator.backups import catch_up_from, resume, take_backup
 from tests.coordinator.rig import Trap, until
+from tollgate.base.errors import Conflict
 
 FILE = "ci/jobs.toml"
 PADDING = "".join(f"# Line {number}.\n" for number in range(9))
@@ -151,6 +152,9 @@ async def test_a_gate_whose_main_has_no_file_yet_can_land_the_first(site):
     await site.elect()
     fix = await site.approve(host.commit(start, {FILE: jobs("new")}))
     assert f"{FILE}: the file is missing" in await site.paused()
+    other = await site.approve(host.change("a", start))
+    with pytest.raises(Conflict, match="does not edit"):
+        await site.ask(lambda service: service.waive(other.id, "a slip of the finger"))
     await site.ask(lambda service: service.waive(fix.id, "it is the first"))
     await site.ask(lambda service: service.promote(fix.id, urgent=True))
     assert await jobs_that_decided(site, fix.id) == ["new:test"]

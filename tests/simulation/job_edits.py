@@ -79,7 +79,7 @@ class JobEdits(ByPaths):
 
     def _mend_the_file(self) -> None:
         world, head = self.world, self.world.state.head
-        is_hopeless = "either" in (world.gate.pauses.reason or "") or world.state.pauses
+        is_hopeless = "does not" in (world.gate.pauses.reason or "") or world.state.pauses
         if head and head.waiver and head.urgent and not is_hopeless:
             return
         self._origin.add(patch := Patch(f"p{len(self._origin.patches)}"))

@@ -335,6 +335,18 @@ def test_a_waived_urgent_edit_mends_a_broken_file(begin, policy):
     gate.expect(merged="AE")
 
 
+def test_a_change_that_does_not_mend_the_file_is_not_blamed_for_it(gate):
+    break_main(gate)
+    gate.approve("A")
+    gate.waive("A")
+    gate.promote("A", urgent=True)
+    assert "Change 1 does not mend that" in gate.paused
+    gate.edits_jobs("Y", NEW)
+    gate.pushes_to_main("Y")
+    gate.play()
+    gate.expect(merged="A")
+
+
 def test_the_pause_tells_of_a_repair_that_keeps_failing(gate):
     break_main(gate)
     queue_edit(gate, effect="breaks")

@@ -169,9 +169,12 @@ async def waive(gate: Gate, change: int, reason: str) -> None:
     """
     async with gate.client() as client:
         reply = await client.call("POST", f"/v1/changes/{change}/waive", {"reason": reason})
+    again = " once it is queued again, by `tollgate retry` or `/merge`" * (reply["state"] == "failed")
+    say(
+        f"The waiver is on record: commit {reply['commit'][:12]} need pass only its own jobs{again}.",
+        err=True,
+    )
     _print_change(gate, reply)
-    if reply["state"] == "failed":
-        say("The waiver holds once this commit is queued again, by `tollgate retry` or `/merge`.", err=True)
 
 
 def resolve(rev: str) -> tuple[str, str | None]:

@@ -170,7 +170,11 @@ class JobEdits:
         failed = [each for each in builds if each.state == "failed" or each.aborted_on]
         if passed := state.passed(candidate):
             planner.land([passed])
-        elif failed and candidate.broken in ("conflict", "parent", "jobs_file"):
+        elif candidate.broken == "jobs_file":
+            # It may not be to blame, since the file was broken without it.
+            told = f"Change {head.id} does not mend that. With it, {candidate.note}"
+            self._pauses.begin(Pause("jobs_file", f"{self._main_refusal}. {told}"))
+        elif failed and candidate.broken in ("conflict", "parent"):
             planner.reject(failed[0])
         elif len(failed) >= REPAIR_FAILURES:
             told = f"Change {head.id} does not pass its own jobs either, as build {failed[-1].id} shows"

@@ -24,6 +24,7 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import REPLACED_BY_RETRY, Change
 from tollgate.core.requests import LandingUnderWay, Requests, SeveralPauses
 from tollgate.core.urgency import was_named
+from tollgate.git.mirror.path_check import MOST_PATHS
 from tollgate.pool.executor import Executor
 from tollgate.runtime.tokens import Caller
 
@@ -58,16 +59,16 @@ class Commands:
                 offered = Actions(["retry", "withdraw"])
             else:
                 offered = Actions([] if state == "merged" else ["retry"])
-            if by.right == "admin" and state in ("queued", "failed") and self._may_need_waiver(change):
+            may_waive = by.right == "admin" and change.commit not in self._engine.state.waivers
+            if may_waive and state in ("queued", "failed") and self._edits_jobs(change):
                 offered.actions.append("waive")
             return offered
 
-    def _may_need_waiver(self, change: Change) -> bool:
-        state, path = self._engine.state, self._engine.view.job_sets.main.repo.jobs_file
-        if not path or change.commit in state.waivers:
-            return False
+    def _edits_jobs(self, change: Change) -> bool:
+        """As far as is known. The paths of a large change are only a sample."""
+        state, path = self._engine.state, self._engine.view.job_sets.main.jobs_file
         candidates = filter(None, map(state.candidates.get, change.candidates))
-        return path in change.paths or any(each.replaces for each in candidates)
+        return bool(path) and (path in change.paths or any(each.replaces for each in candidates))
 
     async def withdraw(
         self, id: int, note: str = "withdrawn on request", by: Caller = THE_GATE
@@ -138,7 +139,11 @@ class Commands:
 
     async def waive(self, id: int, reason: str, by: Caller = THE_GATE) -> ChangeView:
         async with self._guard.changing():
-            change = await self._guard.settled_change(id)
+            change, path = await self._guard.settled_change(id), self._engine.view.job_sets.main.jobs_file
+            if path and len(change.paths) < MOST_PATHS and not self._edits_jobs(change):
+                raise Conflict(
+                    f"change {id} does not edit {path}, and only an edit of the jobs can have a waiver"
+                )
             await self._between_landings(
                 lambda: self._engine.request(Requests.waive, change, reason, by.name)
             )

@@ -93,6 +93,7 @@ class JobsReferee:
         after = before.plus(self._origin.ancestry(commit))
         if failed.reason == "jobs_file":
             promise(3, not self.of(after), f"the jobs file of {commit} is valid")
+            promise(3, self.of(before), f"{commit} is blamed for main's jobs file")
         else:
             are_its_own = self._ran([failed]) <= _shards(self.of(before) + self.of(after))
             promise(3, are_its_own, f"{commit} is failed by jobs that it need not pass")
