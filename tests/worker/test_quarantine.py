@@ -11,7 +11,7 @@ from tests.worker.test_presets import PYTEST
 from tests.worker.test_result_caches import compiled, home  # noqa: F401
 from tollgate.worker.runner import Verdict
 
-MANUAL = (Path(__file__).parents[2] / "docs/quarantine.md").read_text()
+MANUAL = Path(__file__).parents[2] / "docs/quarantine.md"
 PYTHON = """
 import unittest, pytest
 def test_good(): pass
@@ -44,7 +44,7 @@ async def run(folder, command, files, *quarantined, **job):
 
 
 def recipe(tool, language="sh"):
-    return re.search(rf"(?s)### {tool}\n.*?```{language}\n(.*?)```", MANUAL)[1]
+    return re.search(rf"(?s)### {tool}\n.*?```{language}\n(.*?)```", MANUAL.read_text())[1]
 
 
 async def check_recipe(folder, command, files, tool, bad, good, gone):
