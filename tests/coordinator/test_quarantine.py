@@ -1,6 +1,7 @@
 """What the leader gives each build, on real git, and what becomes of an admin's orders."""
 
 import time
+from functools import reduce
 
 import msgspec
 import pytest
@@ -13,6 +14,7 @@ from tollgate.api.schemas import Notice
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.merging import quarantined
 from tollgate.coordinator.webhooks import slack
+from tollgate.core.quarantine.model import Withheld
 from tollgate.core.quarantine.own_files import OwnFiles
 from tollgate.git.mirror.path_check import MOST_PATHS
 from tollgate.runtime.tokens import Caller
@@ -112,6 +114,25 @@ async def test_an_edit_is_found_in_a_file_that_main_has_moved_since(site):
 async def test_an_edit_counts_though_a_later_change_undoes_it(site, start):
     await withheld(site, edit := site.host.commit(start, {"api/tests/test_a.py": "pass"}))
     assert await withheld(site, site.host.commit(edit, MAIN)) == {PYTEST}
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+async def test_an_edit_is_put_down_to_its_change_though_that_has_no_build(site, start, is_undone):
+    site.configure("queue", window_start=1, window_floor=1)
+    await site.elect()
+    edit = site.host.commit(start, {"api/tests/test_a.py": "pass"})
+    undo = site.host.commit(edit, MAIN) if is_undone else site.host.change("other", start)
+    first, *others = (site.host.change(name, start) for name in "abcd")
+    ids = [(await site.approve(each)).id for each in (first, others[0], edit, undo, *others[1:])]
+
+    def start_a_scout(gate, now):
+        changes = map(gate.state.changes.__getitem__, ids)
+        return gate.planner.start(reduce(gate.planner.extend, changes, gate.state.root), "scout", 0, "a test")
+
+    scout = site.current.leader.engine.submit(start_a_scout)
+
+    await until(lambda: scout.id in site.farm.quarantined)
+    assert scout.withheld == (Withheld(PYTEST, ids[2 + is_undone]),)
 
 
 async def test_an_edit_no_longer_counts_once_it_has_landed(site, start):

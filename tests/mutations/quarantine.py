@@ -28,6 +28,7 @@ LISTED = {
     ],
     ("coordinator/merging/quarantined.py", LEADER): [
         ("the edits ahead count", "editors | more if more else editors", "more"),
+        ("an edit that is undone counts", "if len(stretch) > 1 else ()", "if False else ()"),
         ("the old content counts", "[each.old, each.new]", "[each.new]"),
         ("an unread file counts", ">= 0 else self._owners.found_by_content", ">= 0 else set()"),
         ("a lost file counts", "for test in edits.lost_on(main)}", "for test in ()}"),
