@@ -14,9 +14,11 @@ from tollgate.api.schemas import Notice
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.merging import quarantined
 from tollgate.coordinator.webhooks import slack
+from tollgate.core.policy import Idle
 from tollgate.core.quarantine.model import Withheld
 from tollgate.core.quarantine.own_files import OwnFiles
 from tollgate.git.mirror.path_check import MOST_PATHS
+from tollgate.policy.registry import POLICIES
 from tollgate.runtime.tokens import Caller
 
 ADMIN = Caller("ada", "admin")
@@ -116,12 +118,19 @@ async def test_an_edit_counts_though_a_later_change_undoes_it(site, start):
     assert await withheld(site, site.host.commit(edit, MAIN)) == {PYTEST}
 
 
-@pytest.mark.parametrize("is_undone", [False, True])
-async def test_an_edit_is_put_down_to_its_change_though_that_has_no_build(site, start, is_undone):
-    site.configure("queue", window_start=1, window_floor=1)
+@pytest.mark.parametrize(("is_undone", "more"), [(False, 0), (True, 0), (True, MOST_PATHS)])
+async def test_an_edit_is_put_down_to_its_change_though_that_has_no_build(
+    site, start, is_undone, more, monkeypatch
+):
+    monkeypatch.setitem(POLICIES, "classic", Idle)
     await site.elect()
-    edit = site.host.commit(start, {"api/tests/test_a.py": "pass"})
-    undo = site.host.commit(edit, MAIN) if is_undone else site.host.change("other", start)
+    padding = [f"api/tests/a{number}.py" for number in range(more)]
+    edit = site.host.commit(start, {"api/tests/test_a.py": "pass"} | dict.fromkeys(padding, "one"))
+    undo = (
+        site.host.commit(edit, MAIN | dict.fromkeys(padding, "two"))
+        if is_undone
+        else site.host.change("other", start)
+    )
     first, *others = (site.host.change(name, start) for name in "abcd")
     ids = [(await site.approve(each)).id for each in (first, others[0], edit, undo, *others[1:])]
 

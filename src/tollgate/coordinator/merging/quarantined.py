@@ -20,6 +20,7 @@ from tollgate.core.quarantine.model import Withheld
 from tollgate.core.quarantine.own_files import Owners, OwnFiles
 from tollgate.git.merge.folders import Folders
 from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.mirror.path_check import MOST_PATHS
 from tollgate.git.objects import Objects
 from tollgate.git.trees import SUBMODULE, Entry
 from tollgate.runtime.turns import Turns
@@ -167,12 +168,13 @@ class QuarantinedTests:
         return editors
 
     async def _editors_in(self, edits: Edits, stretch: Sequence[Candidate], old: str, new: str) -> Editors:
-        """Each change's own paths count too, since a later one may undo its edit."""
-        changes = filter(None, (self._state.changes.get(each.change or 0) for each in stretch))
+        """Each change's own paths count too, since a later one may undo its edit. They may be a sample."""
+        changes = [*filter(None, (self._state.changes.get(each.change or 0) for each in stretch))]
         paths = (path for each in changes for path in each.paths) if len(stretch) > 1 else ()
         tests = await edits.between(old, new, paths)
         half = len(stretch) // 2
-        if tests and half and not stretch[-1].void:
+        may_hide_one = any(len(each.paths) >= MOST_PATHS for each in changes)
+        if (tests or may_hide_one) and half and not stretch[-1].void:
             middle = stretch[half - 1]
             if not middle.void and (tree := await self._assembler.tree_of(middle.id)):
                 earlier = await self._editors_in(edits, stretch[:half], old, tree)
