@@ -78,7 +78,6 @@ async def withheld(site, commit):
     [
         ({"api/tests/test_ab.py": "def test_bc(): pass", "net/dialler/a": "Sum"}, []),
         ({"api/tests/test_a.py": "pass"}, [PYTEST]),
-        ({"base.py": "def test_b(self): pass"}, [PYTEST]),
         ({"sum/all_test.go": "It no longer spells the name."}, [GO]),
         ({"new/a_test.go": "func TestSum("}, [GO]),
         ({"java/Checks.kt": None}, [GRADLE]),
@@ -100,7 +99,7 @@ async def test_an_edit_that_is_too_large_to_read_counts_for_each_test_that_it_ma
     site, start, monkeypatch
 ):
     monkeypatch.setattr(quarantined, "MOST_READ_BYTES", 10)
-    assert await withheld(site, site.host.commit(start, {"large": LINES})) == set(TESTS)
+    assert await withheld(site, site.host.commit(start, {"large": LINES})) == set(TESTS) - {PYTEST}
 
 
 async def test_an_edit_is_found_in_a_file_that_main_has_moved_since(site):
@@ -160,12 +159,23 @@ async def test_a_named_file_narrows_a_wide_rule_and_must_be_on_main(site, start)
     assert await withheld(site, site.host.commit(start, {"web/b.js": ""})) == {OTHER}
 
 
-async def test_a_namesake_does_not_count_if_main_shows_where_a_python_test_is_defined(site, start):
-    await add(site, exact := "api/tests/test_a.py::test_b")
-    change = await site.approve(site.host.commit(start, {"test_c.py": "def test_b(): pass"}))
+async def test_a_namesake_counts_unless_main_shows_where_a_python_test_is_defined(site, start):
+    await add(site, inherited := "tests/test_a.py::Test::test_c")
+    change = await site.approve(
+        site.host.commit(start, {"base.py": "def test_b(): pass\ndef test_c(): pass"})
+    )
     builds = site.current.leader.engine.state.changes[change.id].builds
     await until(lambda: builds and builds[0] in site.farm.quarantined)
-    assert {exact, PYTEST} & {*site.farm.quarantined[builds[0]]} == {exact}
+    assert {inherited, PYTEST} & {*site.farm.quarantined[builds[0]]} == {PYTEST}
+
+
+async def test_a_name_that_fits_two_files_of_main_is_refused_until_one_is_named(site, start):
+    pushed = push(site, {"tests/test_a.py": "def test_b(): pass"})
+    await until(lambda: site.current.leader.engine.state.main == pushed)
+    with pytest.raises(Conflict, match=r"in api/tests/test_a\.py and tests/test_a\.py: say which"):
+        await add(site, PYTEST)
+    views = (await add(site, PYTEST, files=("tests",))).tests
+    assert [each.files for each in views if each.files] == [("tests",)]
 
 
 async def test_a_test_whose_named_file_has_left_main_is_never_excused(site, start):

@@ -34,8 +34,13 @@ LISTED = {
         ("a lost file counts", "for test in edits.lost_on(main)}", "for test in ()}"),
     ],
     ("worker/shell/pytest_plugin.py", WORKER): [
-        ("no teardown is excused", 'report.when != "teardown"', "True"),
-        ("no link is excused", "and _is_at_its_path(item)", ""),
+        (
+            "no teardown is excused",
+            'if report.when == "teardown" or not (report.failed',
+            "if not (report.failed",
+        ),
+        ("no link is excused", "module.parts[-len(spelled) :] != spelled", "False"),
+        ("no unwatched code is excused", "return self._is_named(name, body)", "return True"),
     ],
     ("audit/quarantine.py", AUDIT): [
         ("an excused edit is audited", '"quarantine", not edited,', '"quarantine", True,'),

@@ -39,7 +39,8 @@ def shell_runner(
         shard=2,
         lease_seconds=lease,
         focus=focus,
-        quarantined=quarantined,
+        quarantined=tuple(quarantined),
+        quarantined_files=tuple(quarantined.items()) if isinstance(quarantined, dict) else (),
     )
     cache = ObjectCache(worker / "cache", None, None)
     sandbox = Sandbox(isolation, worker, folder / "tokens")

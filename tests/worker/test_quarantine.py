@@ -34,8 +34,8 @@ func TestBad(t *testing.T) { t.Run("part", func(t *testing.T) { t.Fatal("no") })
 """
 
 
-async def run(folder, command, files, *quarantined, **job):
-    runner, named = shell_runner(folder, command, quarantined=quarantined, **job), []
+async def run(folder, command, files, *quarantined, pinned=None, **job):
+    runner, named = shell_runner(folder, command, quarantined=pinned or quarantined, **job), []
     for name, text in files.items():
         (path := runner.workspace.checkout / name).parent.mkdir(parents=True, exist_ok=True)
         path.write_text(text)
@@ -107,6 +107,42 @@ SHARED = (
 async def test_pytest_excuses_nothing_that_may_hide_another_break(tmp_path, before, files):
     verdict, output, _ = await run(tmp_path, before + PYTEST, files, "test_a.py")
     assert not verdict.passed, output
+
+
+INHERITED = {
+    "base.py": "class Base:\n    def test_it(self): assert False",
+    "test_a.py": "from base import Base\nclass TestA(Base): pass",
+}
+WRAPPED = {
+    "wrap.py": "def wrap(test): return lambda: test()",
+    "test_a.py": "from wrap import wrap\n@wrap\ndef test_it(): assert False",
+}
+FAILS = {
+    "sub/test_a.py": "import pytest\n@pytest.mark.parametrize('n', ['1][2'])\ndef test_it(n): assert False"
+}
+
+
+@pytest.mark.parametrize(
+    ("files", "name", "named", "is_excused"),
+    [
+        (INHERITED, "test_a.py::TestA", (), False),
+        (INHERITED, "test_a.py", ("test_a.py",), False),
+        (INHERITED, "test_a.py", ("base.py", "test_a.py"), True),
+        (INHERITED, "test_a.py::TestA::test_it", (), True),
+        (WRAPPED, "test_a.py::test_it", ("test_a.py",), True),
+        (FAILS, "test_a.py::test_it", ("test_a.py",), False),
+        (FAILS, "test_a.py::test_it", ("sub",), True),
+        (FAILS, "test_a.py::test_it[1]", (), False),
+    ],
+)
+async def test_pytest_excuses_only_that_very_test_and_only_if_its_code_is_watched(
+    tmp_path, files, name, named, is_excused
+):
+    verdict, output, _ = await run(
+        tmp_path, f"! test -e sub || cd sub; {PYTEST}", files, pinned={name: named}
+    )
+    assert verdict.passed == is_excused, output
+    assert ("is not excused until --file names" in output) == (files is INHERITED and not is_excused)
 
 
 async def test_the_recipe_for_go(tmp_path, home, compiled):  # noqa: F811

@@ -65,6 +65,8 @@ class Dispatch(Struct, frozen=True):
     aside: Aside | None = None
     # The tests that its job may excuse. The leader fills this in, since only git knows what the tree edits.
     quarantined: tuple[str, ...] = ()
+    # The named files of those that have any, by which pytest's plugin tells a test from its namesakes.
+    quarantined_files: tuple[tuple[str, tuple[str, ...]], ...] = ()
 
 
 class Release(Struct, frozen=True):

@@ -81,6 +81,7 @@ class Orders:
             patience=dispatch.patience,
             focus=dispatch.focus if shard in shards.focusing else None,
             quarantined=dispatch.quarantined,
+            quarantined_files=dispatch.quarantined_files,
             prepare_seconds=self._config.cluster.prepare_seconds,
             log_bytes=self._config.retention.log_bytes_per_shard,
             precautions=self.precautions.of(job.name, dispatch.tree),

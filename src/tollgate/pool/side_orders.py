@@ -45,6 +45,7 @@ def side_start(config: Config, epoch: int, request: Request, shard: int, offer: 
             ticket_for(job, request), aliases=aliases_of(config.repo.branch, config.default_branch)
         ),
         quarantined=dispatch.quarantined,
+        quarantined_files=dispatch.quarantined_files,
         prepare_seconds=config.cluster.prepare_seconds,
         log_bytes=config.retention.log_bytes_per_shard,
         tenant=config.tenant or Tenant(),

@@ -126,6 +126,8 @@ class Start(Message, frozen=True, kw_only=True):
     focus: Focus | None = None
     # The tests that the job may excuse.
     quarantined: tuple[str, ...] = ()
+    # The named files of those that have any, by which pytest's plugin tells a test from its namesakes.
+    quarantined_files: tuple[tuple[str, tuple[str, ...]], ...] = ()
     tenant: Tenant = Tenant()
     # What earlier builds lacked.
     precautions: tuple[str, ...] = ()

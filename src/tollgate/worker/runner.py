@@ -42,6 +42,8 @@ class Assignment(Struct, frozen=True, kw_only=True):
     focus: Focus | None = None
     # The tests whose failures the job may excuse.
     quarantined: tuple[str, ...] = ()
+    # The named files of those that have any, by which pytest's plugin tells a test from its namesakes.
+    quarantined_files: tuple[tuple[str, tuple[str, ...]], ...] = ()
     # What `Disturbed.lacked` has named in earlier builds.
     precautions: tuple[str, ...] = ()
 

@@ -222,6 +222,7 @@ class Shard:
             machine=host.machine,
             focus=order.focus,
             quarantined=order.quarantined,
+            quarantined_files=order.quarantined_files,
             precautions=order.precautions,
         )
         if order.is_rerun:

@@ -4,19 +4,22 @@ It compares the trees that were really merged, so neither the size of a change n
 edit. Each stretch of the chain is compared once, however many builds stand on it.
 """
 
+import re
 import stat
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from itertools import chain
 
 from msgspec.structs import replace
 
+from tollgate.base.errors import Conflict
+from tollgate.base.wording import listed
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Dispatch
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Candidate
 from tollgate.core.quarantine.lists import still_holds
-from tollgate.core.quarantine.model import Withheld
+from tollgate.core.quarantine.model import Listing, Withheld
 from tollgate.core.quarantine.own_files import Owners, OwnFiles
 from tollgate.git.merge.folders import Folders
 from tollgate.git.mirror.mirror import Mirror
@@ -37,6 +40,14 @@ Editors = dict[str, int]
 def missing_from(objects: Objects, tree: str, paths: Iterable[str]) -> list[str]:
     folders = Folders(objects, bytes.fromhex(tree))
     return [path for path in paths if not folders.entry(path.encode()).id]
+
+
+def _ending_with(ending: bytes, paths: bytes) -> Iterator[bytes]:
+    """Each of the `paths` ends with a NUL. To split half a million would hold the event loop up."""
+    for found in re.finditer(re.escape(ending + b"\0"), paths):
+        path = paths[paths.rfind(b"\0", 0, found.start()) + 1 : found.end() - 1]
+        if (b"/" + path).endswith(b"/" + ending):
+            yield path
 
 
 class Edits:
@@ -93,35 +104,53 @@ class QuarantinedTests:
     async def given_to(self, build: Build, dispatch: Dispatch) -> Dispatch:
         """Puts what is withheld on record. That stands, even if the build is dispatched again."""
         quarantine = self._state.quarantine
-        if not (build.quarantine and quarantine.knows(build.quarantine)):
+        if not (listing := quarantine.listings.get(build.quarantine)):
             return dispatch
         # A spare build was planned with its verdict's.
         if not build.is_spare and (withheld := await self._withheld(build, dispatch.tree)):
             self._engine.submit(Gate.tests_withheld, build.id, withheld)
-        return replace(dispatch, quarantined=quarantine.names(build.quarantine, build.withheld))
+        return self._with(dispatch, listing, {each.test for each in build.withheld})
 
     async def given_to_side(self, base: str, dispatch: Dispatch) -> Dispatch:
         """A side build decides nothing, so it gets today's list, and the record says nothing of that."""
         quarantine, onto = self._state.quarantine, self._mirror.objects.tree_of(base)
         if not quarantine.version:
             return dispatch
-        edits, names = self._edits_for(quarantine.version), quarantine.names(quarantine.version, ())
+        edits, listing = self._edits_for(quarantine.version), quarantine.listings[quarantine.version]
         withheld = await edits.between(onto, dispatch.tree) | edits.lost_on(onto)
-        return replace(dispatch, quarantined=tuple(test for test in names if test not in withheld))
+        return self._with(dispatch, listing, withheld)
 
     def missing_on_main(self, paths: Sequence[str]) -> list[str] | None:
         if paths and not self._assembler.main:
             return None
         return missing_from(self._mirror.objects, self._main_tree(), paths) if paths else []
 
-    def defining_file(self, test: str) -> tuple[str, ...]:
-        """The one that its name gives, if main shows that it is defined there. Namesakes then don't count."""
+    async def files_for(self, test: str, named: tuple[str, ...]) -> tuple[str, ...]:
+        """Those of a new order. A Python test gets the one file of main that its name can mean."""
         own, objects = OwnFiles.of(test, ()), self._mirror.objects
-        if not (own.anywhere and own.anywhere.endswith(".py") and own.words and self._assembler.main):
+        module = own.anywhere if own.anywhere and own.anywhere.endswith(".py") else None
+        if not (module or named):
             return ()
-        entry = Folders(objects, bytes.fromhex(self._main_tree())).entry(own.anywhere.encode())
+        main = self._main_tree()
+        if missing := missing_from(objects, main, named):
+            raise Conflict(f"main has no file or folder {listed(missing)}: give paths from its root")
+        paths = (await self._mirror.git("ls-tree", "-r", "-z", "--name-only", main)) if module else b""
+        found = [*_ending_with((module or "").encode(), paths)]
+        modules = [each.decode(errors="replace") for each in found]
+        if not modules or any(f"{path}/".startswith(f"{each}/") for path in modules for each in named):
+            return named
+        if len(modules) > 1:
+            raise Conflict(f"that name may mean a test in {listed(modules)}: say which with --file")
+        entry = Folders(objects, bytes.fromhex(main)).entry(found[0])
         is_readable = stat.S_ISREG(entry.mode) and objects.size_of(entry.id) <= MOST_READ_BYTES
-        return (own.anywhere,) if is_readable and own.words[0].encode() in objects.read(entry.id) else ()
+        is_elsewhere = own.words and not (is_readable and own.words[0].encode() in objects.read(entry.id))
+        # With no files, each that defines a function of that name counts.
+        return () if is_elsewhere and not named else tuple(sorted({*named, *modules}))
+
+    def _with(self, dispatch: Dispatch, listing: Listing, withheld: Container[str]) -> Dispatch:
+        given = {test: files for test, files in listing.items() if test not in withheld}
+        pinned = ((test, files) for test, files in given.items() if files and ".py" in test)
+        return replace(dispatch, quarantined=tuple(given), quarantined_files=tuple(pinned))
 
     def _edits_for(self, version: str) -> Edits:
         edits = self._edits.pop(version, None)

@@ -78,8 +78,7 @@ class Quarantines:
                 raise Conflict(NOT_UNDER_CI)
             if request.test == UNNAMED_TEST:
                 raise TollgateError("that stands for failures with no name: set the job's `test_output`")
-            if missing := self._main.missing_on_main(request.paths):
-                raise Conflict(f"main has no file or folder {listed(missing)}: give paths from its root")
+            files = await self._main.files_for(request.test, request.paths)
             now = self._engine.now.time_of_day()
             until = usual_expiry(now) if request.expiry is None else request.expiry
             order = QuarantinedTest(
@@ -88,7 +87,7 @@ class Quarantines:
                 by=by.name,
                 since=now,
                 until=until,
-                files=request.paths or self._main.defining_file(request.test),
+                files=files,
             )
             self._engine.request(Requests.quarantine, order)
             await self._require_orders()
@@ -128,7 +127,8 @@ class Quarantines:
 
 def _names_for(test: str) -> list[str]:
     """Under pytest, a file's, a class's or a function's name stands for all of its tests."""
-    return [test, *(test[: found.start()] for found in re.finditer(r"::|\[", test) if ".py::" in test)]
+    stem = "".join(test.partition("[")[:2])
+    return [test, *(test[: found.start()] for found in re.finditer(r"::|\[", stem) if ".py::" in test)]
 
 
 def _worth_a_quarantine(flakes: list[Flake], now: float) -> list[Flake]:

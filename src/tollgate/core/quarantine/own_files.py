@@ -36,7 +36,7 @@ class OwnFiles(NamedTuple):
     def of(test: str, files: tuple[str, ...]) -> "OwnFiles":
         if match := _PYTEST.fullmatch(test):
             # It may be inherited or imported from another file.
-            function = (match[2] or "").partition("[")[0].rpartition("::")[2]
+            function = (match[2] or "").partition("[")[0].rpartition("::")[2].partition("@")[0]
             words = (f"def {function}(",) if function[:1].islower() and not files else ()
             return OwnFiles(files, _below_any_dots(match[1]), words)
         if match := _GO.fullmatch(test) or _GRADLE.fullmatch(test):

@@ -6,6 +6,7 @@ nothing to `--collect-only`.
 """
 
 import contextlib
+import json
 import os
 import sys
 import time
@@ -98,54 +99,97 @@ class LongTests:
             self._began.pop(report.nodeid, None)
 
 
-def _quarantined() -> "set[str]":
+def _quarantined() -> "dict[str, list[str]]":
+    """Each name, with the files of the repository that the gate was told to watch for it."""
+    path = os.environ.get("TOLLGATE_QUARANTINE", "")
+    names, files = _text_of(path).split("\n"), json.loads(_text_of(path + ".json") or "{}")
+    return {name: files.get(name, []) for name in names if name}
+
+
+def _text_of(path: object) -> str:
     try:
-        return set(Path(os.environ.get("TOLLGATE_QUARANTINE", "")).read_text("utf-8").split("\n")) - {""}
+        return Path(str(path)).read_text("utf-8", "replace")
     except OSError:
-        return set()
+        return ""
 
 
 class Quarantine:
     """Such a test runs, and its failure counts as an expected one. A name may be a file's or a class's."""
 
-    def __init__(self, config: Any, names: "set[str]") -> None:
+    def __init__(self, config: Any, names: "dict[str, list[str]]") -> None:
         self._config, self._names = config, names
-        self._files = {name.partition("::")[0] for name in names}
+        self._modules = {name.partition("::")[0] for name in names}
+        self._checkout = Path(os.environ.get("TOLLGATE_CHECKOUT", "/")).resolve()
 
-    def _names_of(self, test: str) -> "list[str]":
-        if test.partition("::")[0] not in self._files:
+    def _names_of(self, item: Any) -> "list[str]":
+        """Those that mean this very test, and no namesake under another root."""
+        test = item.nodeid
+        if test.partition("::")[0] not in self._modules:
             return []
-        return [name for name in self._names if test == name or test.startswith((name + "::", name + "["))]
+        wider = [
+            each for each in self._names if "[" not in each and test.startswith((each + "::", each + "["))
+        ]
+        names = wider + [test] * (test in self._names)
+        return [each for each in names if not self._names[each] or self._is_named(each, _path_of(item))]
+
+    def _is_named(self, name: str, path: Path) -> bool:
+        """A job may run a copy of the checkout."""
+        is_inside = self._checkout in path.parents
+        text = "/" + (path.relative_to(self._checkout) if is_inside else path).as_posix() + "/"
+        named = ["/" + each + "/" for each in self._names[name]]
+        return any(text.startswith(each) if is_inside else each in text for each in named)
+
+    def _is_watched(self, name: str, item: Any) -> bool:
+        """Whether the gate would have seen an edit of the test's body, wherever it is inherited from."""
+        module, body = _path_of(item), _body_of(item)
+        spelled = Path(item.nodeid.partition("::")[0].rpartition("../")[2]).parts
+        if self._names[name]:
+            return self._is_named(name, body)
+        if module.parts[-len(spelled) :] != spelled:
+            # It is behind a link.
+            return False
+        function = name.partition("[")[0].rpartition("::")[2]
+        return body == module or (function[:1].islower() and "def " + function + "(" in _text_of(body))
 
     @pytest.hookimpl(hookwrapper=True, tryfirst=True)
     def pytest_runtest_makereport(self, item: Any) -> Any:
         report = (yield).get_result()
         # A teardown also ends the fixtures that other tests have shared, so its errors are never excused.
-        if (
-            report.failed
-            and report.when != "teardown"
-            and self._names_of(item.nodeid)
-            and _is_at_its_path(item)
-        ):
+        if report.when == "teardown" or not (report.failed or report.when == "call"):
+            return
+        names = self._names_of(item)
+        if names:
+            report.tollgate_names = names
+        if names and report.failed and any(self._is_watched(each, item) for each in names):
             report.tollgate_excused = str(report.longrepr)
             report.outcome, report.wasxfail = "skipped", "quarantined by Tollgate"
+        elif names and report.failed:
+            report.tollgate_unwatched = str(_body_of(item))
 
     def pytest_runtest_logreport(self, report: Any) -> None:
         excused = getattr(report, "tollgate_excused", None)
-        for name in self._names_of(report.nodeid):
+        for name in getattr(report, "tollgate_names", ()):
             if excused is not None:
                 _say(self._config, "EXCUSED", name)
             elif report.when == "call" and report.passed and not hasattr(report, "context"):
                 _say(self._config, "PASSED", name)
+            elif hasattr(report, "tollgate_unwatched"):
+                _say(self._config, name + " is not excused until --file names", report.tollgate_unwatched)
         if excused:
             _say(self._config, "|", excused.replace("\n", "\n[tollgate] | "))
 
 
-def _is_at_its_path(item: Any) -> bool:
-    """The gate watches the file that the name gives. Behind a link, an edit would go unseen."""
-    named = Path(item.nodeid.partition("::")[0].rpartition("../")[2]).parts
-    real = Path(str(getattr(item, "path", None) or item.fspath)).resolve()
-    return real.parts[-len(named) :] == named
+def _path_of(item: Any) -> Path:
+    return Path(str(getattr(item, "path", None) or item.fspath)).resolve()
+
+
+def _body_of(item: Any) -> Path:
+    """The file that has the test's code. A decorator may have put a function of its own in its place."""
+    function, name = getattr(item, "function", None), getattr(item, "originalname", None) or item.name
+    is_wrapped = getattr(function, "__name__", name) != name
+    if is_wrapped and "def " + name + "(" in _text_of(_path_of(item)):
+        return _path_of(item)
+    return Path(str(item.reportinfo()[0])).resolve()
 
 
 class Focus:

@@ -7,15 +7,22 @@ recipes for other tools.
 from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
+
+from tollgate.worker.runner import Assignment
+
 VARIABLE, FILE = "TOLLGATE_QUARANTINE", ".git/tollgate-quarantine"
 # With this line, any job can tell of a failure that it has excused. A `failure_pattern` won't match it.
 EXCUSED_LINE = "[tollgate] EXCUSED "
 
 
-def write_list(tests: Sequence[str], checkout: Path, seen_at: Path) -> dict[str, str]:
+def write_list(given: Assignment, checkout: Path, seen_at: Path) -> dict[str, str]:
     """The file is there even if it is empty. Returns the job's variable."""
     (checkout / FILE).parent.mkdir(exist_ok=True)
-    (checkout / FILE).write_bytes("".join(f"{test}\n" for test in tests).encode())
+    (checkout / FILE).write_bytes("".join(f"{test}\n" for test in given.quarantined).encode())
+    if given.quarantined_files:
+        # Pytest's plugin looks for it under this name.
+        (checkout / f"{FILE}.json").write_bytes(msgspec.json.encode(dict(given.quarantined_files)))
     return {VARIABLE: str(seen_at / FILE)}
 
 

@@ -238,7 +238,7 @@ class ShellRunner(Runner):
         assert job, "a job runs in its turn"
         # Test runners go by CI to refuse a stray `test.only` or a missing snapshot.
         environment = {"CI": "true"} | self.sandbox.environment() | self._variables(launch.checkout)
-        environment |= quarantine.write_list(self.assignment.quarantined, self._checkout, launch.checkout)
+        environment |= quarantine.write_list(self.assignment, self._checkout, launch.checkout)
         preset = Pytest() if quarantine.names_a_python_test(self.assignment.quarantined) else watch.preset
         if preset:
             environment = preset.adapt(environment, self._checkout, launch.checkout)
