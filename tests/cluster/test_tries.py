@@ -220,3 +220,8 @@ def test_a_try_runs_those_of_mains_jobs_that_it_needs_and_gets_no_other_jobs_sec
     broken = project.branch("broken", {"jobs.toml": JOBS_FILE.replace("paths", "path")}, on=main)
     tried = gate.json("try", broken, "--wait", status=1)
     assert (tried["reason"], tried["build"]) == ("jobs_file", None) and "jobs.toml: " in tried["summary"]
+    retiring = project.branch("retiring", {"jobs.toml": JOBS_FILE.replace('"OF_DOCS"', "")}, on=main)
+    project.git("push", "origin", f"{retiring}:refs/heads/main")
+    gate.cli("approve", project.branch("next", {"src/b": "b"}, on=retiring), "--wait")
+    tried = gate.json("try", project.branch("later", {"src/c": "c"}, on=retiring), "--wait")
+    assert "got::" in gate.cli("logs", "--try", tried["id"]).stdout

@@ -14,6 +14,9 @@ LISTED = {
     ("core/sides/sides.py", LEADER): [
         ("tries that are off end", "(why := config.why_no_tries)", "(why := '')")
     ],
+    ("core/sides/sides.py", CLUSTER): [
+        ("a retired job's secret stays one", "{*listed, *self._state.secret_names}", "{*listed}")
+    ],
     ("pool/spare.py", POOL): [
         ("a side build gives way", "self._reconciler.lose(placement, GAVE_WAY)", "pass"),
         ("a try goes where it can be sealed", "self._roster.without_seal if aside.is_try else ()", "()"),

@@ -85,6 +85,8 @@ class State(Struct, kw_only=True, dict=True):
     # Under `repo.jobs_file`: as in `Configured`, and by digest the jobs that any build may still run.
     job_rules: str = ""
     job_sets: dict[str, JobSet] = field(default_factory=dict)
+    # The variables that main's jobs have ever listed as secret. An edit takes none off the workers.
+    secret_names: tuple[str, ...] = ()
     # By commit, of the jobs that main has now.
     waivers: dict[str, Waiver] = field(default_factory=dict)
     landing: Landing | None = None

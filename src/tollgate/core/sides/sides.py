@@ -96,7 +96,8 @@ class Sides:
             return
         run, digest, priority = self._state.next_build, self._state.job, PRIORITIES[side.purpose]
         self._ledger.write(r.SidePlanned(now, id, run, base, tree, digest, shard_jobs, priority, edited))
-        secrets = {name for job in self._ledger.job_sets.main.jobs for name in job.secrets}
+        listed = (name for job in self._ledger.job_sets.main.jobs for name in job.secrets)
+        secrets = {*listed, *self._state.secret_names}
         aside = Aside(tuple(jobs or ()), side.purpose == "try", tuple(sorted(secrets)))
         self._ledger.effects.append(
             Dispatch(run, tree, len(shard_jobs), side.losses + 1, priority, is_hint=True, aside=aside)
