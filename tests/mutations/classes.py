@@ -15,6 +15,9 @@ LISTED = {
         ("an unsaved ending keeps its place", "each.name == name for each", "False for each"),
         ("a known key is answered", "request.key in known or ", ""),
     ],
+    ("core/classes/held_since.py", "tests/cluster/test_classes.py"): [
+        ("a held request brings no withdrawn commit back", "return ended_later and", "return False and"),
+    ],
     ("core/state.py", LEADER): [("a snapshot's members count", "indexes.count_member(change, 1)", "pass")],
     ("audit/caps.py", "tests/audit/test_checks.py"): [("a cap is audited", "len(queued) < cap", "True")],
 }

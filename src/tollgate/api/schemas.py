@@ -10,6 +10,7 @@ from tollgate.base.config import JobLimits, WebhookEvent
 from tollgate.base.validation import form
 from tollgate.core import id_lists
 from tollgate.core.ci_runs import CiRun
+from tollgate.core.classes.held_since import PATTERN as HELD_SINCE
 from tollgate.core.model import (
     Advice,
     BuildKind,
@@ -30,6 +31,7 @@ REPORTED_STATES = ["running", "passed", "failed", "error"]
 
 Text = Annotated[str, Meta(max_length=1000)]
 Ref = Annotated[str, Meta(max_length=256, pattern=r"^(?!-)[^\x00-\x20\x7f]*$(?!\n)")]
+HeldSince = Annotated[str, Meta(pattern=HELD_SINCE, description="From the 429 that held it.")]
 LAST_MOMENT = 2**33
 Moment = Annotated[
     float | Annotated[datetime, Meta(tz=True)], Meta(description="Unix seconds, or RFC 3339 with a zone.")
@@ -56,6 +58,7 @@ class ApprovalRequest(Request, frozen=True):
     title: Text | None = None
     ref: Annotated[Ref, Meta(description="Where the commit came from. Only shown.")] | None = None
     after: Annotated[int, Meta(ge=1, lt=2**53, description="A change that must land first.")] | None = None
+    held_since: HeldSince | None = None
 
 
 class RetryRequest(Request, frozen=True):
@@ -68,6 +71,7 @@ class RetryRequest(Request, frozen=True):
         bool,
         Meta(description="Also withdraw and retry the queued changes that would fail because of these."),
     ] = False
+    held_since: HeldSince | None = None
 
 
 class RevertRequest(Request, frozen=True):

@@ -212,6 +212,7 @@ async def _send(client: Client, path: str, body: dict[str, Any], deadline: float
         while (reply := await client.request("POST", path, body, on_attempt=note)).is_held:
             if deadline is None or time.monotonic() >= deadline:
                 raise TollgateError(_not_queued(reply.json(), has_waited=deadline is not None))
+            body = body | {"held_since": reply.json()["held_since"]}
             reporter()(f"Waiting its turn: {reply.json()['why']}")
             # Those that were refused together must not come back together.
             await asyncio.sleep(min(reply.rest_seconds * random.uniform(1, 1.5), deadline - time.monotonic()))
@@ -224,7 +225,7 @@ def _not_queued(refusal: dict[str, Any], *, has_waited: bool) -> str:
         return f"not queued: {refusal['why']}. {remedy}"
     queued, held = (" ".join(map(str, refusal[name])) for name in ("queued", "held"))
     so_far = f" These new changes are queued: {queued}." if queued else ""
-    return f"{refusal['why']}.{so_far} For the rest to wait their turn, retry with: --wait {held}"
+    return f"{refusal['why']}.{so_far} For the rest to wait their turn, run `tollgate retry --wait {held}`"
 
 
 async def _verdict(gate: Gate, change: dict[str, Any], deadline: float) -> dict[str, Any]:

@@ -19,6 +19,7 @@ from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.appeals.returns import in_place_of, require_returnable, return_key
+from tollgate.core.classes.held_since import was_withdrawn_after
 from tollgate.core.classes.membership import never_held
 from tollgate.core.limits import MOST_KEYS
 from tollgate.core.model import Approval, Change, Membership
@@ -358,10 +359,10 @@ class Admission:
     async def _refusing_undated(
         self, batch: list[Applicant], results: Sequence[Inspected | TollgateError]
     ) -> list[Inspected | TollgateError]:
-        """With a refusal for each undated request that would bring back a commit that was withdrawn."""
+        """With a refusal for each request that would bring back a withdrawn commit, and may be older."""
         brought = [
             [commit for commit in found.covers if commit not in self._state.holders]
-            if applicant.is_undated and isinstance(found, Inspected)
+            if (applicant.is_undated or applicant.request.held_since) and isinstance(found, Inspected)
             else []
             for applicant, found in zip(batch, results, strict=True)
         ]
@@ -369,7 +370,12 @@ class Admission:
         refused = list(results)
         for number, commits in enumerate(brought):
             ids = {withdrawals[commit] for commit in commits if commit in withdrawals}
-            if unnamed := ids.difference(_named_by(batch[number])):
+            unnamed, since = ids.difference(_named_by(batch[number])), batch[number].request.held_since
+            changes = await self._archive.changes(sorted(unnamed)) if since and unnamed else ()
+            if later := [each.id for each in changes if since and was_withdrawn_after(since, each)]:
+                why = f"change {later[-1]} was withdrawn while this waited its turn, and would come back"
+                refused[number] = Conflict(f"{why}: approve it anew if that commit is to land")
+            elif unnamed and batch[number].is_undated:
                 refused[number] = Undated(f"it would bring back change {max(unnamed)}, which was withdrawn")
         return refused
 

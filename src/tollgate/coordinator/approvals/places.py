@@ -9,7 +9,7 @@ import contextlib
 import re
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -20,6 +20,7 @@ from tollgate.coordinator.approvals.applicants import Applicant
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.classes import held_since
 from tollgate.core.classes.turns import Turns
 from tollgate.core.model import Approval, Membership
 from tollgate.git.mirror.mirror import Mirror
@@ -42,6 +43,7 @@ class Places:
         assembler: Assembler,
     ) -> None:
         self.classes, self._state, self._faults = classes, engine.state, engine.faults
+        self._now = engine.now
         self._archive, self._mirror, self._assembler = archive, mirror, assembler
         self.turns = {each.name: Turns(each.max_queued, partial(self.queued, each.name)) for each in classes}
         # By class, in this term.
@@ -81,6 +83,16 @@ class Places:
                 turns.end_turn(
                     time.monotonic(), request.commit, is_queued=request.commit in self._state.holders
                 )
+
+    @contextlib.contextmanager
+    def dating(self, since: str | None) -> Iterator[None]:
+        """Tells a request that is held since when it has been, for its sender to repeat."""
+        since = since or held_since.mark(self._state.next_change, self._now())
+        try:
+            yield
+        except ClassFull as full:
+            full.facts = {**full.facts, "held_since": since}
+            raise
 
     def still_waiting(self, commit: str, by: str) -> Membership | None:
         """The class in which an approver's commit waits, unless it may be its turn. That spares the forge."""

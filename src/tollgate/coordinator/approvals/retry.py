@@ -311,6 +311,7 @@ class Retry:
             title=None if change.title_given is False else change.title,
             ref=change.ref,
             after=after,
+            held_since=self._request.held_since,
         )
 
     async def _send(self, wave: dict[str, Renewal], approve: Approve) -> None:

@@ -115,7 +115,8 @@ def route(request: str, rights: tuple[Right, ...], reply: type) -> Callable[[Ans
 @route("POST /v1/changes", APPROVE, views.ChangeView)
 async def approve(service: GateService, _: Parameters, body: views.ApprovalRequest, by: Caller) -> object:
     """Approve a commit. 201 is the acknowledgement; 200 is for a key or a queued commit seen before."""
-    change, created = await service.approvals.approve(body, by, is_undated=by.is_undated)
+    with service.approvals.places.dating(body.held_since):
+        change, created = await service.approvals.approve(body, by, is_undated=by.is_undated)
     return Created(change) if created else change
 
 
@@ -134,7 +135,8 @@ async def retry(service: GateService, _: Parameters, body: views.RetryRequest, b
 
     `skipped` says why any were refused. A withdrawn parent comes only if it is named.
     """
-    return await service.approvals.retry(body, by)
+    with service.approvals.places.dating(body.held_since):
+        return await service.approvals.retry(body, by)
 
 
 @route("GET /v1/changes/{id}", READ, views.ChangeView)
