@@ -42,6 +42,11 @@ def test_changes_land_while_it_hangs_and_it_reports_afterwards(gate, sealed):
     assert api.endings(first) == ["merged"]
     until(gate.runs)
     assert api.endings(api.approve(gate.project.branch("second"))) == ["merged"]
+    until(lambda: api.status()["aside_running"])
+    assert "tries and jobs that do not vote" in gate.cli("status").stdout
+    gate.cli("try", gate.project.branch("tried"), "--wait")
+    shaders = api.approve(gate.project.branch("shaders/a"))
+    assert "it needs 1 spare worker(s) with the label(s) gpu" in gate.cli("show", shaders).stdout
     gate.kill(api.status()["leader"])
     gate.cli("up")
     gate.release()

@@ -42,6 +42,24 @@ def test_only_as_many_give_way_as_the_queue_needs_and_the_newest_go_first():
     assert gave_way(world) == [13, 12]
 
 
+def test_jobs_that_do_not_vote_give_way_to_a_try_and_leave_it_the_workers():
+    world, lint = World(machines=1, each=4), (Job(name="lint", command="x", voting=False),)
+    set_aside(world, 10, 11, 12, 13, 14, jobs=lint, is_try=False)
+    set_aside(world, 20)
+    assert sorted(gave_way(world)) == [12, 13]
+    world.release(13)
+    world.release(12)
+    assert (world.held_builds(), sorted(gave_way(world))) == ({10: 1, 11: 1, 20: 2}, [12, 13])
+
+
+def test_they_do_not_give_way_to_a_try_that_could_not_run_anyway():
+    world = World(machines=1, each=2)
+    set_aside(world, 20, jobs=(Job(command="x", labels=("gpu",)),))
+    set_aside(world, 10, is_try=False)
+    world.wait(0.1)
+    assert (world.held_builds(), gave_way(world)) == ({10: 2}, [])
+
+
 def test_none_gives_way_while_workers_are_free():
     world = World(machines=2, each=2)
     set_aside(world, 10)

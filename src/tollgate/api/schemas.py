@@ -576,6 +576,9 @@ class Status(Struct, kw_only=True):
     likely_fix: int | None = None
     builds_running: int = 0
     builds_waiting: int = 0
+    # The same for tries and for jobs that do not vote, which are not among those.
+    aside_running: int = 0
+    aside_waiting: int = 0
     # How long a passing build has taken lately.
     run_seconds: float | None = None
     # Things that an operator should know, such as a push to main from outside.

@@ -159,6 +159,13 @@ def _print_summary(summary: Mapping[str, Any]) -> None:
             ("builds", f"{builds:,} running, {summary['builds_waiting']:,} waiting"),
             ("workers", f"{workers['busy']:,} busy of {workers['live']:,} live"),
         ]
+        if any(aside := (summary.get("aside_running", 0), summary.get("aside_waiting", 0))):
+            rows.append(
+                (
+                    "on spare workers",
+                    "{:,} running, {:,} waiting: tries and jobs that do not vote".format(*aside),
+                )
+            )
     if jobs_file := summary.get("jobs_file"):
         names = (
             each + " (no vote)" * (each in jobs_file.get("not_voting", ())) for each in jobs_file["jobs"]

@@ -64,6 +64,8 @@ class Placement:
     silent_on: set[str] = field(default_factory=set)
     # It is the run of a side build, so nothing is learnt from it.
     is_aside: bool = False
+    # It is a side build that nobody waits for, so it also gives way to a try.
+    is_advice: bool = False
 
     @property
     def is_hint(self) -> bool:

@@ -73,7 +73,7 @@ class WorkerReconciler:
                 ended = {result.shard for result in build.results}
                 preparing = {shard for shard, at in build.began.items() if at is None}
                 placement = Placement(build.id, Stage.STARTED, seats, ended=ended, preparing=preparing)
-                placement.is_aside = build.is_aside
+                placement.is_aside, placement.is_advice = build.is_aside, build.purpose == "advice"
                 self._seat(placement, self._lease)
         self._settle()
 
@@ -89,6 +89,7 @@ class WorkerReconciler:
         for worker in workers:
             worker.bay.rack.mark_used(worker.bay)
         placement.is_aside = dispatch.aside is not None
+        placement.is_advice = dispatch.aside is not None and not dispatch.aside.is_try
         if not placement.is_aside:
             self._health.started(dispatch.build, machines, whole=not dispatch.only)
         self._seat(placement, self._lease * ACCEPT_SHARE)

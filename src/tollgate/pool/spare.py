@@ -12,8 +12,8 @@ from tollgate.pool.choice import choose_workers
 from tollgate.pool.hosts import host_of
 from tollgate.pool.placement import Placement, Request, Stage
 from tollgate.pool.reconciler import WorkerReconciler
-from tollgate.pool.sharing import Labels
-from tollgate.pool.stock import Worker
+from tollgate.pool.sharing import Labels, share_out
+from tollgate.pool.stock import Stock, Worker
 from tollgate.protocol.messages import Need
 
 # Another gate's need is still heard for a moment after it has been met.
@@ -58,18 +58,18 @@ class SpareWorkers:
             self._make_way(lacking, waiting, others)
         # These would take the workers only to give them up.
         needed = {*lacking, *(Labels(labels) for need in others.values() for labels, _ in need.groups)}
-        if self.queued and self._roster.free and Labels() not in needed:
+        if self.queued and Labels() not in needed:
             stock = self._roster.stock()
             for needs in needed:
                 withheld = withheld.union((able := stock.able_to(needs)).free_in(able.best_fits(1)))
-            self._place(withheld)
+            self._place(withheld, needed)
 
     def _still_has(self, name: str, build: int) -> bool:
         worker = self._roster.workers.get(name)
         held = worker.report.held if worker and worker.cell else None
         return build in self._placements.aside or (held is not None and held.build == build)
 
-    def _place(self, withheld: frozenset[Worker]) -> None:
+    def _place(self, withheld: frozenset[Worker], needed: Set[Labels]) -> None:
         roster, in_vain = self._roster, set[Aside | None]()
         for request in sorted(self.queued.values(), key=lambda each: each.dispatch.priority):
             dispatch = request.dispatch
@@ -78,8 +78,37 @@ class SpareWorkers:
             stock = roster.stock(withheld.union(filter(_is_free, self._unfit_for(dispatch))))
             if workers := choose_workers(request, roster, stock, ()).workers:
                 self._reconciler.offer(self.queued.pop(dispatch.build), workers)
+            elif dispatch.aside and dispatch.aside.is_try and self._make_way_for_try(request, stock, needed):
+                # Those behind it would take the workers that it is gathering.
+                return
             else:
                 in_vain.add(dispatch.aside)
+
+    def _make_way_for_try(self, request: Request, stock: Stock, needed: Set[Labels]) -> bool:
+        """Stops jobs that do not vote, if that gives it enough workers. Returns whether those are coming."""
+        wanted, supply = (
+            {needs: len(each) for needs, each in request.groups.items()},
+            Counter(stock.free_by_kind),
+        )
+
+        def count(workers: Iterable[Worker]) -> bool:
+            able = (each for each in workers if each.bay.counted_live and not each.report.why_unsealed)
+            kinds = (each.bay.rack.labels for each in able)
+            gain = Counter(kind for kind in kinds if not any(needs <= kind for needs in needed))
+            supply.update(gain)
+            return bool(gain)
+
+        if count(filter(None, map(self._roster.workers.get, self._stopping))) and share_out(wanted, supply):
+            return True
+        in_the_way = []
+        for placement in (each for each in self._newest_first() if each.is_advice):
+            if count(each for each in self._workers_of(placement) if each.name not in self._stopping):
+                in_the_way.append(placement)
+                if share_out(wanted, supply):
+                    for each in in_the_way:
+                        self._stop(each)
+                    return True
+        return False
 
     def _unfit_for(self, dispatch: Dispatch) -> Iterator[Worker]:
         """Those that can't seal a try, and those on whose hosts it would keep another job waiting."""

@@ -149,6 +149,8 @@ class Views:
             likely_fix=fix.id if fix else None,
             builds_running=running,
             builds_waiting=len(state.live_builds) - running,
+            aside_running=(aside := sum(each.state == "running" for each in state.sides.live.values())),
+            aside_waiting=len(state.sides.live) - aside,
             run_seconds=state.trend.run_seconds,
             notices=[*self._notices(), *_webhook_notices(webhooks := self._webhooks())],
             webhooks=webhooks,

@@ -59,7 +59,7 @@ def describe_change(
     config: Config, gate: GateView, forecast: Forecast, change: Change, now: float
 ) -> ChangeView:
     view = describe_approval(change)
-    view.advice = tuple(advice_on(gate.state, change)) if change.advice else ()
+    view.advice = tuple(advice_on(gate.state, change, gate.job_sets.main.jobs)) if change.advice else ()
     if change.id in gate.state.off_main:
         change = replace(change, note=OFF_MAIN)
     if change.state == "merged":

@@ -1,9 +1,10 @@
 """What a change keeps of its jobs that do not vote. Each job is one side build."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
+from tollgate.base.config import Job
 from tollgate.core import records as r
 from tollgate.core.model import MAX_NAMED_TESTS, Advice, Change
 from tollgate.core.sides.model import NEEDS_NO_JOB, Side
@@ -18,15 +19,21 @@ def apply_advice(state: State, record: r.SideRecord) -> None:
         change.advice = tuple(({each.job: each for each in change.advice} | {own.job: own}).values())
 
 
-def advice_on(state: State, change: Change) -> Iterator[Advice]:
-    """As it stands now, without the jobs that its diff did not call for."""
+def advice_on(state: State, change: Change, jobs: Sequence[Job] = ()) -> Iterator[Advice]:
+    """As it stands now, without the jobs that its diff did not call for. `jobs` are main's."""
     for kept in change.advice:
         if kept.state != "waiting":
             yield from [kept] * (kept.note != NEEDS_NO_JOB)
         elif side := state.sides.live.get(kept.side):
-            yield _advice_of(side)
+            job = next((each for each in jobs if each.name == kept.job), None)
+            yield replace(kept, note=_waits_for(job)) if job and side.state == "waiting" else _advice_of(side)
         else:
             yield replace(kept, state="lost", note="the gate was restored before it had a result")
+
+
+def _waits_for(job: Job) -> str:
+    labels = f" with the label(s) {', '.join(job.labels)}" if job.labels else ""
+    return f"it needs {job.shards} spare worker(s){labels} at once"
 
 
 def is_advised(state: State, change: Change) -> bool:

@@ -21,7 +21,7 @@ KEPT_SIDES, KEPT_SHARDS = 500, 10_000
 KEPT_EXCERPTS = 3
 NEEDS_NO_JOB = "it needs none of the jobs"
 # An executor says this of a side build whose workers it needs.
-GAVE_WAY = "it gave its workers up to the queue"
+GAVE_WAY = "it gave its workers up to a more urgent build"
 
 
 class SideRequest(Struct, kw_only=True, omit_defaults=True, gc=False):

@@ -73,7 +73,7 @@ function tiles(status, { changes, total }) {
     {},
     tile("Queued", count(total), total ? `oldest approved ${ago(oldest)}` : "nothing is waiting"),
     tile("Window", count(status.window), "most changes in the chain"),
-    tile("Builds running", count(status.builds_running), `${count(status.builds_waiting)} waiting for workers`),
+    tile("Builds running", count(status.builds_running), `${count(status.builds_waiting)} waiting for workers${status.aside_running ? `, and ${count(status.aside_running)} more running that decide nothing` : ""}`),
     tile("Suspects", count(sum(changes, (change) => change.suspect)), total > changes.length ? `among the first ${changes.length}` : "expected to fail"),
     tile("Workers busy", [count(busy), h("small", {}, ` of ${count(present)}`)], null, meter),
     tile("Build time", status.run_seconds === null ? "–" : duration(status.run_seconds), "of recent passes"),
