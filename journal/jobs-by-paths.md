@@ -35,6 +35,8 @@ The gate walks the two trees itself, one name at a time, and does not start git 
 
 That test found that `git diff-tree` takes `[id]/x*` to match in a folder named `[id]`, which is not what the glob means. Web frameworks have such folders, and the author surely means them, so a name always matches itself.
 
+An independent test then landed a broken change past `packages/*/src`, which to git matches no file in those folders, while another job's `**/*.ts` made the file count as matched. Such a pattern now runs its job for all that is in the folder. It vouches for none of it, or `*` would match the whole repository.
+
 `python benchmarks/job_paths.py diffs` gives milliseconds, with 500,000 files and 21 jobs, on a busy machine:
 
 | Files edited | Pattern | First build | Next build | `git diff-tree` |

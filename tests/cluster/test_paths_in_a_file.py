@@ -62,7 +62,9 @@ def test_no_edit_of_the_patterns_spares_itself_a_job(gate, project):
     assert outcome(api, docs) == ("merged", ["docs"])
     until(lambda: not advice(api, docs))
     assert "docs, lint (no vote), go" in gate.cli("status").stdout
-    assert "on spare workers: lint" in tollgate("check", project.clone / "jobs.toml").stdout
+    checked = tollgate("check", project.clone / "jobs.toml").stdout
+    assert "on spare workers: lint" in checked
+    assert "no file in this clone: go/** of job lint, go/** of job go" in checked
     comment = project.branch("comment", {"jobs.toml": f"# Why\n{JOBS}"})
     assert outcome(api, api.approve(comment)) == ("merged", ["docs", "go"])
     narrowed = JOBS.replace(

@@ -9,7 +9,7 @@ from collections import Counter
 
 import pytest
 
-from tollgate.audit.job_paths import spellings
+from tollgate.audit.job_paths import pathspecs_of
 from tollgate.base.config import Job
 from tollgate.base.globs import mistake_in
 from tollgate.git.touched import Touched
@@ -79,6 +79,13 @@ ALL = {"go", "py", "docs"}
 )
 def test_each_name_on_either_side_counts(trees, old, new, called):
     assert trees.jobs(JOBS, (trees.of(*old), trees.of(*new)), jobs_file=".tollgate.toml") == called
+
+
+@pytest.mark.parametrize("pattern", ["packages/*/src", "packages/*", "**/src", "*"])
+def test_a_wildcard_that_matches_a_folder_calls_for_its_job_but_vouches_for_no_file_in_it(trees, pattern):
+    jobs, empty = (job("own", pattern), job("lint", "**/*.ts"), job("other", "other")), trees.of()
+    assert trees.jobs(jobs, (empty, trees.of("packages/p/src/a.ts"))) == {"own", "lint"}
+    assert trees.jobs(jobs, (empty, trees.of("packages/p/src/a.css"))) == {"own", "lint", "other"}
 
 
 def test_a_new_mode_is_an_edit(trees):
@@ -151,7 +158,7 @@ def test_patterns_match_what_gits_do(trees):
         pattern = "/".join(chance.choices(forms, k=chance.randint(1, 3))) + "/" * (chance.random() < 0.1)
         if mistake_in(pattern):
             continue
-        pathspecs = [f":(glob){each}" for each in spellings([pattern])]
+        pathspecs = pathspecs_of([pattern])
         feed = "".join(f"{empty} {tree}\n" for tree in one_file.values()).encode()
         by_git = trees.git("diff-tree", "--stdin", "-r", "-z", "--name-only", "--", *pathspecs, feed=feed)
         matched = {each.rpartition("\n")[2] for each in by_git.decode().split("\0")}

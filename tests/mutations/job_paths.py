@@ -12,10 +12,11 @@ LISTED = {
     ("base/job_paths.py", TREES): [
         (
             "an unmatched file runs every job",
-            "return matched if matched & self._voting else self._all",
+            "return matched if matched & self._vouched else self._all",
             "return matched",
         ),
-        ("only a voting job vouches for a file", "if matched & self._voting else", "if matched else"),
+        ("only a voting job vouches for a file", "self._vouched * job.voting", "self._vouched"),
+        ("a wildcard takes a folder", "if has_wildcard(pattern):", "if False:"),
         ("an edit of the jobs runs them all", "[(jobs_file, self._all)] if jobs_file else ()", "()"),
         ("an empty diff runs every job", "(marks or self._all) | self._always", "marks | self._always"),
     ],

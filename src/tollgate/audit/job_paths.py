@@ -34,11 +34,16 @@ def check_landed_jobs(git: Git, merges: Iterable[Merge], history: History, findi
         findings.require("jobs", not missing, f"{what}, which skipped {', '.join(missing)}")
 
 
-def spellings(patterns: Iterable[str]) -> Iterator[str]:
+def _spellings(patterns: Iterable[str]) -> Iterator[str]:
     """A name such as `[id]` also matches itself."""
     for pattern in patterns:
         names = ({name, name.replace("[", "\\[")} for name in pattern.split("/"))
         yield from map("/".join, product(*names))
+
+
+def pathspecs_of(patterns: Iterable[str]) -> list[str]:
+    """What calls for their job: the files that they match, and all that is in the folders that they match."""
+    return [f":(glob){form}" for each in _spellings(patterns) for form in (each, f"{each.rstrip('/')}/**")]
 
 
 def _needed(
@@ -50,7 +55,7 @@ def _needed(
             git.attempt("diff-tree", *options, each, end, "--", *pathspecs).returncode for each in starts
         )
 
-    patterns = [each for job in jobs for each in spellings(job.get("paths", ()))]
+    patterns = [each for job in jobs for each in _spellings(job.get("paths", ()))]
     runs_all = (
         not differs()
         or differs(*(f":(glob,exclude){each}" for each in patterns))
@@ -59,7 +64,5 @@ def _needed(
     return {
         job.get("name", "test")
         for job in jobs
-        if runs_all
-        or not job.get("paths")
-        or differs(*(f":(glob){each}" for each in spellings(job["paths"])))
+        if runs_all or not job.get("paths") or differs(*pathspecs_of(job["paths"]))
     }

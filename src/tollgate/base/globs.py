@@ -37,6 +37,10 @@ def mistake_in(pattern: str) -> str | None:
     return next((words for form, words in _MISTAKES.items() if re.search(form, pattern)), None)
 
 
+def has_wildcard(pattern: str) -> bool:
+    return bool(re.search(r"[*?\[]", pattern))
+
+
 class _Glob(NamedTuple):
     # For each name of a path. None stands for any number of folders.
     names: tuple[re.Pattern[str] | None, ...]
@@ -62,7 +66,7 @@ class Globs:
         patterns = list(patterns)
         # Git first tries each pattern as a plain path.
         self._globs = [_literal(*each) for each in (*patterns, *literals)]
-        self._globs += (_wild(text, marks) for text, marks in patterns if re.search(r"[*?\[]", text))
+        self._globs += (_wild(text, marks) for text, marks in patterns if has_wildcard(text))
         self._last_names, everywhere = functools.lru_cache(REMEMBERED_PLACES)(self._find_last_names), 0
         for glob in self._globs:
             everywhere |= 0 if glob.names else glob.marks

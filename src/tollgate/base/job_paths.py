@@ -4,23 +4,28 @@ from collections.abc import Iterable, Sequence
 from functools import reduce
 
 from tollgate.base.config import Job
-from tollgate.base.globs import Globs
+from tollgate.base.globs import Globs, has_wildcard
 
 
 class JobMarks:
     def __init__(self, jobs: Sequence[Job], jobs_file: str | None) -> None:
         self._jobs, self._all = jobs, 2 ** len(jobs) - 1
         self._always = sum(1 << place for place, job in enumerate(jobs) if not job.paths)
-        self._voting = sum(1 << place for place, job in enumerate(jobs) if job.voting)
-        patterns = ((each, 1 << place) for place, job in enumerate(jobs) for each in job.paths or ())
+        # One more bit says that a pattern vouches for the file. A job that decides nothing can't.
+        self._vouched, patterns = 2 ** len(jobs), list[tuple[str, int]]()
+        for place, job in enumerate(jobs):
+            for pattern in job.paths or ():
+                patterns.append((pattern, 1 << place | self._vouched * job.voting))
+                # Git takes `packages/*/src` for files alone, but its author may well mean those folders.
+                if has_wildcard(pattern):
+                    patterns.append((f"{pattern}/**", 1 << place))
         self.globs = Globs(patterns, [(jobs_file, self._all)] if jobs_file else ())
 
     def or_all(self, matched: int) -> int:
-        """A job that decides nothing can't vouch that a file needs no other job."""
-        return matched if matched & self._voting else self._all
+        return matched if matched & self._vouched else self._all
 
     def are_all(self, marks: int) -> bool:
-        return bool(marks) and marks | self._always == self._all
+        return bool(marks) and not self._all & ~(marks | self._always)
 
     def names(self, marks: int) -> frozenset[str]:
         """If no file differs, that is all of them."""

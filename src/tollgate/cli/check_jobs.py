@@ -1,12 +1,14 @@
 """`tollgate check FILE`: tries a local copy of the jobs file, as the gate will read it."""
 
 import os
+import subprocess
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 
 from tollgate.api.schemas import JobsFileView
-from tollgate.base.config import Config, JobLimits, Repo, load_config
+from tollgate.base.config import Config, Job, JobLimits, Repo, load_config
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE
 from tollgate.base.jobs_file import BadJobsFile, parse_jobs_file, require_small
@@ -34,7 +36,24 @@ def check_local_copy(
         jobs = parse_jobs_file(_content(file), config, file, is_limited=limits is not None).jobs
     except BadJobsFile as refusal:
         return [Finding("jobs", False, str(refusal))]
-    return [Finding("jobs", True, jobs_in_words(config.with_jobs(jobs))), Finding("limits", True, whose)]
+    findings = [Finding("jobs", True, jobs_in_words(config.with_jobs(jobs))), Finding("limits", True, whose)]
+    if idle := _idle_patterns(file.absolute().parent, jobs):
+        findings.append(Finding("paths", True, f"these match no file in this clone: {', '.join(idle)}"))
+    return findings
+
+
+def _idle_patterns(folder: Path, jobs: Sequence[Job]) -> list[str]:
+    """A mistyped one would let its job be skipped. It is no error, since the files may be yet to come."""
+    idle = []
+    for job in jobs:
+        for pattern in job.paths or ():
+            pathspecs = (f":(top,glob){each}" for each in (pattern, f"{pattern.rstrip('/')}/**"))
+            command = ["git", "ls-files", "--cached", "--others", "--exclude-standard", "--", *pathspecs]
+            listed = subprocess.run(command, cwd=folder, capture_output=True, check=False)
+            if listed.returncode:
+                return []
+            idle += [] if listed.stdout else [f"{pattern} of job {job.name}"]
+    return idle
 
 
 async def _limits_of(gate: Gate) -> JobLimits:

@@ -144,6 +144,17 @@ class SpareWorkers:
             for placement in self._newest_first():
                 if any(host_of(each.report) in hosts for each in self._workers_of(placement)):
                     self._stop(placement)
+        self._clear_hosts_of_tries()
+
+    def _clear_hosts_of_tries(self) -> None:
+        """A try may have been placed beside a job that does not vote, before that said that it runs alone."""
+        if not (lone := self._roster.hosts.with_a_lone_job):
+            return
+        hosts = {each: {host_of(w.report) for w in self._workers_of(each)} for each in self._newest_first()}
+        of_tries = lone & set().union(*(own for each, own in hosts.items() if not each.is_advice))
+        for placement, own in hosts.items():
+            if placement.is_advice and own & of_tries:
+                self._stop(placement)
 
     def _free(self, needs: Labels, count: int, avoid: Set[str] = frozenset()) -> bool:
         """Returns whether it has stopped any."""
