@@ -43,8 +43,8 @@ LISTED = {
         ("a try gets no port", "self.confined.ports if self.confined else None", "None"),
         ("a try writes no shared cache", ", self._tries_caches)", ")"),
     ],
-    ("worker/sandbox/sandbox.py", WORKER): [
-        ("a try gets no socket", "sockets = confined.sockets(sockets)", "pass")
+    ("worker/sandbox/confined.py", WORKER): [
+        ("a try gets no socket", "for path in found if _is_within(path, self.shown)", "for path in found")
     ],
     ("worker/sandbox/outbound.py", WORKER): [
         (

@@ -102,9 +102,10 @@ def test_a_try_reaches_the_outside_and_of_the_machine_only_named_ports(tmp_path,
 
 @pytest.mark.skipif(not os.access("/run", os.W_OK), reason="only root can make a socket in /run")
 @pytest.mark.parametrize("is_try", [False, True])
-async def test_a_try_finds_no_socket_of_the_machine(tmp_path, is_try):
+@pytest.mark.parametrize("place", ["/run", "/dev/shm", None])
+async def test_a_try_finds_no_socket_of_the_machine(tmp_path, place, is_try):
     with (
-        tempfile.TemporaryDirectory(dir="/run") as folder,
+        tempfile.TemporaryDirectory(dir=place) as folder,
         socket.create_server(path := str(Path(folder, "s")), family=socket.AF_UNIX),
     ):
         code = python(f"socket.socket(socket.AF_UNIX).connect({path!r})")
