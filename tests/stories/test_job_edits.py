@@ -212,6 +212,16 @@ def test_a_new_leader_keeps_the_half_that_has_passed(gate, passed):
     assert gate.runs == 2
 
 
+def test_each_try_has_a_companion_of_its_own(gate):
+    queue_edit(gate)
+    gate.passes("&E")
+    gate.loses("E")
+    gate.passes("E")
+    gate.expect(queued="E")
+    gate.passes("&E")
+    gate.expect(merged="E")
+
+
 def test_a_lost_companion_runs_again_alone(gate):
     queue_edit(gate)
     gate.passes("E")
@@ -262,9 +272,11 @@ def test_a_waiver_lets_an_edit_mend_a_job_that_cannot_pass(begin, policy):
 
 
 def test_a_waiver_waives_only_the_jobs_that_main_had(gate):
+    gate.approve("A")
     queue_edit(gate)
     queue_edit(gate, jobs(newer=1), "F")
     gate.waive("F")
+    gate.withdraw("A")
     assert "&EF" in gate.running
     gate.passes("E", "&E")
     assert gate.change("F").waiver is None
@@ -365,6 +377,13 @@ def test_tighter_limits_void_every_build_and_apply_to_mains_file(gate):
     assert not gate.running
     gate.fail_over(job_limits=JobLimits())
     gate.play()
+
+
+def test_tighter_limits_apply_to_an_edit_that_is_being_built(gate):
+    queue_edit(gate)
+    gate.fail_over(job_limits=JobLimits(max_shards=2))
+    gate.play()
+    assert gate.change("E").reason == "jobs_file"
 
 
 def test_a_gate_can_move_its_jobs_to_a_file_and_back(begin):
