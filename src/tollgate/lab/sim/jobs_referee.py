@@ -18,7 +18,7 @@ Shard = tuple[Job, int]
 
 @cache
 def jobs_in(text: str) -> tuple[Job, ...]:
-    """There are none if the file is invalid. A simulated one keeps within the server's limits."""
+    """There are none if the file is invalid."""
     try:
         return msgspec.convert(tomllib.loads(text).get("jobs", ()), tuple[Job, ...])
     except (tomllib.TOMLDecodeError, msgspec.ValidationError):
@@ -32,7 +32,7 @@ def _shards(jobs: Iterable[Job]) -> set[Shard]:
 class JobsReferee:
     def __init__(self, origin: Origin[Any], runs: Callable[[Attempt], list[Run]]) -> None:
         self._origin, self._runs = origin, runs
-        self.rules = ""
+        self.rules, self.max_shards = "", 0
         # The digests that the gate has had reason to know since the server's rules last changed.
         self.known: set[str] = set()
         # By chain build.
@@ -44,7 +44,8 @@ class JobsReferee:
         self.replaced: dict[int, str] = {}
 
     def of(self, content: Content) -> tuple[Job, ...]:
-        return jobs_in(self._origin.jobs_file(content))
+        jobs = jobs_in(self._origin.jobs_file(content))
+        return jobs if sum(job.shards for job in jobs) <= self.max_shards else ()
 
     def new_root(self, record: Json, landed: int) -> None:
         """`landed` is the candidate that stood for main until now."""

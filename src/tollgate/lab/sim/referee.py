@@ -89,7 +89,7 @@ class Referee:
         self._extends: dict[int, int] = {}
         self._builds_of: dict[Path, list[Attempt]] = defaultdict(list)
         self._luck = LuckReferee(self._builds_of)
-        self._jobs = JobsReferee(origin, self._runs)
+        self.jobs = JobsReferee(origin, self._runs)
         # The candidate that stands for main.
         self._root = 0
         self._companions: set[int] = set()
@@ -218,7 +218,7 @@ class Referee:
         promise(2, pending, f"change {id} has no pending verdict")
         assert pending
         is_impossible = (
-            pending.deciding.job not in self._jobs.known or self._failed_on[id] not in self._origin.line
+            pending.deciding.job not in self.jobs.known or self._failed_on[id] not in self._origin.line
         )
         # Only the gate knows how silent a job may be.
         has_hung = any(each.reason == "timeout" for each in pending.tries)
@@ -321,7 +321,7 @@ class Referee:
         self._movable_shards = record.get("movable_shards", self._movable_shards)
         self._selects_tests = record.get("selects_tests", self._selects_tests)
         self._shows_every_file = record.get("shows_every_file", self._shows_every_file)
-        self._jobs.new_root(record, self._root)
+        self.jobs.new_root(record, self._root)
         self._root = record["root"]
         self._paths[record["root"]] = self._prospects.start_anew()
         self._bases, self._main_has_failed = {self._main}, False
@@ -333,15 +333,15 @@ class Referee:
             self._probes[record["candidate"]] = record["probe"]
 
     def _on_assembled(self, record: Json) -> None:
-        if self._jobs.rules and record["candidate"] not in self._probes:
-            self._jobs.assembled(record, self._extends[record["candidate"]])
+        if self.jobs.rules and record["candidate"] not in self._probes:
+            self.jobs.assembled(record, self._extends[record["candidate"]])
 
     def _on_jobs_defined(self, record: Json) -> None:
         self._selects_tests |= record["jobs"].get("selects_tests", False)
         self._shows_every_file |= record["jobs"].get("shows_every_file", False)
 
     def _on_waived(self, record: Json) -> None:
-        for id in self._jobs.waived(record, self._main):
+        for id in self.jobs.waived(record, self._main):
             if self._paths[id].last == record["change"] and record["change"] in self.queue:
                 self._on_voided({"candidate": id})
 
@@ -384,12 +384,12 @@ class Referee:
         self._builds_of[path].append(build)
         self._quarantine.planned(build, repeats_a_verdict=bool(probe))
         if beside := record.get("beside"):
-            self._jobs.companions[beside].append(build)
+            self.jobs.companions[beside].append(build)
             self._companions.add(id)
         promise(4, probe or not self._is_void(build), f"build {id} was void from the start")
         if probe and build.purpose != "partner":
             build.is_uncached = record["is_uncached"]
-            self.appeals.planned(build, self._jobs.replaced)
+            self.appeals.planned(build, self.jobs.replaced)
             self.pending.planned(build, probe, self._failed_on[path.last])
 
     def _on_scoped(self, record: Json) -> None:
@@ -534,11 +534,11 @@ class Referee:
         promise(1, build.kind == "chain", f"a {build.kind} build lands something")
         promise(1, build.path is ahead.path, f"build {build.id} passed on another base")
         jobs = self.terms.jobs
-        if self._jobs.rules:
-            promise(1, self._jobs.rules == self.terms.job, "jobs passed that were read by other rules")
-            self._jobs.check_landing(build, [*map(self._commit, step["changes"])], ahead.content)
-            jobs = self._jobs.of(ahead.content)
-            is_edit = jobs != self._jobs.of(self._origin.trees[step["tree"]])
+        if self.jobs.rules:
+            promise(1, self.jobs.rules == self.terms.job, "jobs passed that were read by other rules")
+            self.jobs.check_landing(build, [*map(self._commit, step["changes"])], ahead.content)
+            jobs = self.jobs.of(ahead.content)
+            is_edit = jobs != self.jobs.of(self._origin.trees[step["tree"]])
             jobs = () if is_edit else jobs
             self.seen["landed an edit of the jobs"] += is_edit
         else:
@@ -548,7 +548,7 @@ class Referee:
             origin, tested = self._origin, self._origin.trees[step["tree"]]
             files = (origin.files_between(old, tested) for old in (origin.content(build.base), ahead.content))
             paths_referee.check_landing(build, jobs, chain(*files))
-        elif not self._jobs.rules:
+        elif not self.jobs.rules:
             promise(1, build.shards == list(range(self.terms.shards)), "only some shards passed")
         *carried, last = step["changes"]
         is_a_stack = self._main_has_failed and {*map(self._commit, carried)} <= {*self._covers(last)}
@@ -661,10 +661,10 @@ class Referee:
         promise(3, is_next, f"change {id} failed before those ahead ended")
         promise(3, build.path is ahead.path.plus([id]), f"build {build.id} has another prefix")
         promise(3, build.kind == "chain" and build.state == "failed", f"build {build.id} blames nobody")
-        is_current = (self._jobs.rules or build.job) == self.terms.job
+        is_current = (self.jobs.rules or build.job) == self.terms.job
         promise(4, is_current and not self._is_void(build), f"build {build.id} is void")
-        if self._jobs.rules:
-            self._jobs.check_verdict(build, self._commit(id), ahead.content)
+        if self.jobs.rules:
+            self.jobs.check_verdict(build, self._commit(id), ahead.content)
         self._check_reason(id, build, ahead)
         if record["is_pending"]:
             may_return = "retry_of" not in self._approvals[id] and not self.terms.confirm_first
@@ -738,7 +738,7 @@ class Referee:
             lost = origin.brings_back(main, commit, self._covers(change))
             promise(3, lost or origin.conflicts(main, commit), "there is no conflict")
         elif build.reason == "jobs_file":
-            promise(3, self._jobs.rules, "the gate has no jobs file")
+            promise(3, self.jobs.rules, "the gate has no jobs file")
         elif build.reason == "refused":
             tree = ahead.content.plus(origin.ancestry(self._commit(change))).tree
             taken = [part["tree"] for part in _later_parts(self._intent or {}) if "tree" in part]

@@ -248,6 +248,7 @@ class World:
             config.queue.confirm_first,
             config.jobs,
         )
+        self.referee.jobs.max_shards = config.job_limits.max_shards
         name = f"c{self._epoch}"
         # A policy that is on trial gets no help.
         plain = Classic if self._make_policy in POLICIES.values() else None
