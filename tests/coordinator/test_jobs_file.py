@@ -160,3 +160,16 @@ async def test_a_gate_whose_main_has_no_file_yet_can_land_the_first(site):
     assert await jobs_that_decided(site, fix.id) == ["new:test"]
     assert not await site.paused()
     await site.check()
+
+
+async def test_the_file_is_found_in_a_folder_that_only_git_can_merge(site):
+    """Old versions of git wrote the mode 100664."""
+    host = site.host
+    folder = host.git("mktree", stdin=host.git("ls-tree", "main:ci").replace("100644", "100664", 1) + "\n")
+    top = host.git("ls-tree", "main").replace(host.git("rev-parse", "main:ci"), folder)
+    host.first = host.git("commit-tree", "-p", "main", "-m", "Old", host.git("mktree", stdin=top + "\n"))
+    host.set_main(host.first)
+    await site.elect()
+    for id in await queue(site, host.change("a"), host.change("b")):
+        assert await jobs_that_decided(site, id) == ["old:test"]
+    await site.check()

@@ -17,7 +17,6 @@ LISTED = {
         ("the server's secrets are masked", "{*job.secrets, *limits.secrets}", "{*job.secrets}"),
     ],
     ("git/merge/jobs_files.py", GIT): [
-        ("a merge that edits the file is read", "return before != after", "return False"),
         ("a link is no jobs file", "if not stat.S_ISREG(entry.mode):", "if not entry.id:"),
     ],
     ("core/job_edits.py", STORIES): [

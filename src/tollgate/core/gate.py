@@ -346,7 +346,7 @@ class Gate:
     def assembled(self, now: float, candidate_id: int, tree: str, jobs: Found | None = None) -> None:
         """A new leader merges again what its predecessor had merged, and reports that too.
 
-        Under `repo.jobs_file`, report parents first, with the `jobs` in the tree if they may be others.
+        Under `repo.jobs_file`, report parents first, with the `jobs` in the tree.
         """
         candidate, ledger = self.state.candidates.get(candidate_id), self._at(now)
         if candidate is None or candidate.broken or candidate.tree == tree:
@@ -357,7 +357,7 @@ class Gate:
         builds = self.state.builds_of(candidate)
         if isinstance(jobs, BadJobsFile):
             self._break(candidate, r.Conflicted(now, candidate_id, (), note=str(jobs), breaks_jobs_file=True))
-        elif self.state.job_rules and not candidate.probe:
+        elif jobs:
             self._job_edits.assembled(candidate, tree, jobs)
         else:
             ledger.write(r.Assembled(now, candidate_id, tree))

@@ -48,15 +48,14 @@ class JobEdits:
         self._pauses.begin(Pause("jobs_file", self._main_refusal))
         return NO_JOBS, None
 
-    def assembled(self, candidate: Candidate, tree: str, found: JobSet | None) -> None:
-        """With None, the merge has left the file as it was."""
+    def assembled(self, candidate: Candidate, tree: str, found: JobSet) -> None:
         state, ledger = self._state, self._ledger
         parent = state.candidates.get(candidate.parent or 0)
         if not (parent and parent.tree):
             # The parent's own file is invalid, so this one is void and its jobs are unknown.
             return
         ahead = state.jobs_of(parent)
-        if found and found.digest != ahead:
+        if found.digest != ahead:
             if found.digest not in state.job_sets:
                 ledger.write(r.JobsDefined(ledger.now, found))
             change = state.changes.get(candidate.change or 0)

@@ -8,6 +8,7 @@ from collections.abc import Callable, Container, Iterator, Mapping
 import structlog
 
 from tollgate.base.errors import Unavailable
+from tollgate.base.jobs_file import Found
 from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.merging.coverage import Coverage
 from tollgate.coordinator.merging.front_trouble import FrontTrouble
@@ -243,9 +244,7 @@ class Assembler:
             for step, plan in plans.values():
                 if step.id in ends or _is_landmark(step) or self._is_awaited(step) or self._lands_soon(step):
                     to_save.add(plan)
-                if self.jobs_files.may_be_edited_by(plan):
-                    to_save.add(plan)
-            await self._merger.make([plan for _, plan in plans.values()], to_save)
+            await self._merger.make([plan for _, plan in plans.values()], to_save, self.jobs_files.names)
             made = {id for id, (_, plan) in plans.items() if plan.future.tree}
             # What is planned behind a step that fails is planned in vain.
             is_wasteful = 2 * len(made) + FEW_AT_ONCE < len(plans)
@@ -254,7 +253,7 @@ class Assembler:
             )
             for step, plan in plans.values():
                 if step.id in made:
-                    self._note(step, plan.future, is_saved=plan.is_saved)
+                    self._note(step, plan.future, self.jobs_files.in_merge(plan), is_saved=plan.is_saved)
             for step, plan in plans.values():
                 if plan.conflict and (rivals := self._known_rivals(step, plan.conflict)) is not None:
                     self._engine.submit(Gate.conflicted, step.id, plan.conflict.paths, rivals)
@@ -307,7 +306,7 @@ class Assembler:
             return None
         result = await self._merger.merge(onto, change.commit, history, shared=shared)
         if isinstance(result, Merged):
-            self._note(candidate, result, is_saved=True)
+            self._note(candidate, result, self.jobs_files.in_tree(result.tree), is_saved=True)
             return result
         if (rivals := self._known_rivals(candidate, result)) is None:
             rivals = await self._find_rivals(onto, candidate, change, result)
@@ -326,9 +325,8 @@ class Assembler:
         shared = self._shared(candidate, change)
         return main.history, shared, await self.coverage.objection(change, onto, main, shared)
 
-    def _note(self, candidate: Candidate, merged: Merged, *, is_saved: bool) -> None:
+    def _note(self, candidate: Candidate, merged: Merged, jobs: Found | None, *, is_saved: bool) -> None:
         self.merges += 1
-        jobs = self.jobs_files.in_tree(merged.tree) if is_saved else None
         if is_saved:
             self._merged.setdefault(candidate.id, merged)
         self._engine.submit(Gate.assembled, candidate.id, merged.tree, jobs)

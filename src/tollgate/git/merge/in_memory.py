@@ -117,6 +117,16 @@ class TrivialMerges:
             raise NeedsGit(unknown)
         return tree, drafts | made
 
+    def entry_at(self, tree: bytes, drafts: Drafts, path: Path) -> bytes:
+        """Empty if the tree has nothing there."""
+        entry = _DIRECTORY + tree
+        for depth, name in enumerate(path):
+            if not entry.startswith(_DIRECTORY):
+                return b""
+            draft, id = drafts.get(path[:depth]), entry[-20:]
+            entry = (draft.entries if draft and draft.id == id else self._entries(id)).get(name, b"")
+        return entry
+
     def compare_ahead(
         self, pairs: Iterable[tuple[bytes, bytes]], read_ahead: Callable[[Iterable[bytes]], None]
     ) -> None:

@@ -8,14 +8,15 @@ from tollgate.base.jobs_file import BadJobsFile, Found, parse_jobs_file, require
 from tollgate.git.merge.folders import Folders, is_folder
 from tollgate.git.merge.merger import Planned
 from tollgate.git.objects import Objects
-from tollgate.git.trees import Entry
+from tollgate.git.trees import ABSENT, Entry
 
-REMEMBERED_TREES, REMEMBERED_VERSIONS = 20_000, 100
+REMEMBERED_TREES, REMEMBERED_VERSIONS = 100, 100
 
 
 class JobsFiles:
     def __init__(self, config: Config, objects: Objects) -> None:
         self._config, self._objects, self._path = config, objects, config.repo.jobs_file or ""
+        self.names = tuple(self._path.encode().split(b"/")) if self._path else ()
         self._entry = lru_cache(REMEMBERED_TREES)(self._look_up)
         self._jobs = lru_cache(REMEMBERED_VERSIONS)(self._read)
 
@@ -23,12 +24,11 @@ class JobsFiles:
         """None if the gate has no jobs file. The tree must be on disk."""
         return self._jobs(self._entry(tree)) if self._path else None
 
-    def may_be_edited_by(self, plan: Planned) -> bool:
-        """If not, and the merge is so routine that it is not saved, it leaves the file as it was."""
-        if not self._path:
-            return False
-        before, after = (self._entry(self._objects.tree_of(each)) for each in (plan.base, plan.commit))
-        return before != after
+    def in_merge(self, made: Planned) -> Found | None:
+        """Of one that was made with `names` watched. Most such trees never reach the disk."""
+        if (entry := made.watched) is None:
+            return self.in_tree(made.future.tree)
+        return self._jobs(Entry(int(entry.partition(b" ")[0], 8), entry[-20:]) if entry else ABSENT)
 
     def _look_up(self, tree: str) -> Entry:
         return Folders(self._objects, bytes.fromhex(tree)).entry(self._path.encode())

@@ -46,6 +46,7 @@ class Planned:
     # As in an `Outcome`.
     files: tuple[FileMerge, ...] = ()
     damage: str = ""
+    watched: bytes | None = None
 
 
 class OnlyPlanned(Exception):
@@ -106,7 +107,9 @@ class Merger:
         future = Merged("", (*_heads(onto, history), commit), history, onto.generation)
         return Planned(onto, base, commit, future) if base else None
 
-    async def make(self, plans: Sequence[Planned], to_save: Container[Planned]) -> None:
+    async def make(
+        self, plans: Sequence[Planned], to_save: Container[Planned], watched: tuple[bytes, ...] = ()
+    ) -> None:
         """Makes those that are routine. Each goes onto a saved future, or onto that of an earlier one."""
         numbers, tree_of = {each.future: number for number, each in enumerate(plans)}, self._objects.tree_of
         steps = []
@@ -114,7 +117,7 @@ class Merger:
             work_tree = each.onto.attributes.work_tree
             onto = numbers.get(each.onto, each.onto.tree), work_tree.path if work_tree else None
             sides = each.base, tree_of(each.base), each.commit, tree_of(each.commit)
-            steps.append(Step(*onto, *sides, each in to_save))
+            steps.append(Step(*onto, *sides, each in to_save, watched))
         for each, outcome in zip(plans, await self._run(steps), strict=False):
             self._check(future := each.future)
             future.tree, each.is_saved, each.files = outcome.tree, outcome.is_saved, outcome.files
@@ -122,6 +125,7 @@ class Merger:
                 each.conflict, each.damage = self._conflicts.get(outcome.files), outcome.damage
                 continue
             self.by_git += bool(outcome.files)
+            each.watched = outcome.watched
             # Those of `onto` may have become fewer.
             future.heads = (*_heads(each.onto, future.main), each.commit)
             if not outcome.alters_attributes:

@@ -41,6 +41,8 @@ class Step(NamedTuple):
     commit: str
     tree: str
     must_save: bool
+    # The names that lead to a file, of which the outcome is to tell.
+    watched: tuple[bytes, ...] = ()
 
 
 class Outcome(NamedTuple):
@@ -52,6 +54,8 @@ class Outcome(NamedTuple):
     files: tuple[FileMerge, ...] = ()
     # Why one of its trees could not be read. Git checks no hash, so it must not be given that merge.
     damage: str = ""
+    # The watched entry, as it stands in the new tree. If that could not be told, the tree is saved.
+    watched: bytes | None = None
 
 
 @dataclass
@@ -107,7 +111,12 @@ class RoutineMerges:
         if not made:
             return Outcome(files=(*files,), damage=self._damage.get(step, ""))
         alters = self._alters_attributes(step.base_tree, step.tree)
-        return Outcome(made.tree.hex(), not made.drafts, alters, (*files,))
+        watched = None
+        try:
+            watched = self._trivial.entry_at(made.tree, made.drafts, step.watched) if step.watched else None
+        except (NeedsGit, GitFailed, OSError):
+            self._save(made)
+        return Outcome(made.tree.hex(), not made.drafts, alters, (*files,), watched=watched)
 
     async def _try(self, onto: _Future, step: Step, files: list[FileMerge]) -> _Future | None:
         """Fills in `files`, as in an `Outcome`."""
