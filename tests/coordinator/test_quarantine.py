@@ -201,6 +201,21 @@ async def test_an_order_voids_no_build_and_a_restore_brings_the_list_back(site, 
     assert site.current.leader.engine.state.quarantine.version == version
 
 
+async def test_the_orders_that_a_restore_brings_back_are_posted_under_their_old_ids(site, hook):  # noqa: F811
+    receiver = hook(events=("quarantined", "unquarantined"))
+    await site.elect()
+    await add(site, "TestOld")
+    backup = await take_backup(site)
+    await site.ask(lambda service: service.remove("TestOld", ADMIN))
+    await add(site, "TestNew")
+    await until(lambda: len({each["id"] for each in receiver.taken}) == 3)
+    await site.current.kill()
+    await catch_up_from(site, backup)
+    await add(site, "TestLast")
+    await until(lambda: receiver.taken[-1]["quarantine"]["test"] == "TestLast")
+    assert len({each["id"] for each in receiver.taken}) == 4
+
+
 async def test_it_expires_by_itself_and_each_order_is_posted(site, hook):  # noqa: F811
     receiver = hook()
     await site.elect()

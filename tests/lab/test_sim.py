@@ -9,7 +9,16 @@ from tollgate.cli.main import main
 from tollgate.core import rules
 from tollgate.lab.sim import Delays, Simulation, Suite, sim_config
 from tollgate.lab.workloads.catalog import generate
-from tollgate.lab.workloads.workload import Approve, Defect, Fault, Header, OutsidePush, Workload
+from tollgate.lab.workloads.workload import (
+    Approve,
+    Defect,
+    Fault,
+    FlakyTest,
+    Header,
+    OutsidePush,
+    Quarantine,
+    Workload,
+)
 from tollgate.policy.registry import POLICIES
 
 
@@ -164,3 +173,15 @@ def test_no_one_outage_fails_a_good_change_whenever_it_comes(policy, length):
             for result in run.results.values()
         )
     assert struck >= 10
+
+
+def test_a_flaky_test_fails_builds_until_it_is_quarantined_and_again_once_that_ends():
+    day = generate("smoke")
+    often = FlakyTest(at=0, test="main/often", rate=0.3)
+    order = Quarantine(at=1200, test="main/often", file=(day.header.components, 0), seconds=1200)
+    day = Workload.in_order(day.header, often, order, *day.events)
+    simulation = Simulation(day, sim_config(day))
+    assert not simulation.run().violations
+    builds = simulation.world.referee.builds.values()
+    spells = {min(each.planned_at // 1200, 2) for each in builds if "main/often" in each.named}
+    assert spells == {0, 2}

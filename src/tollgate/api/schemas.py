@@ -498,6 +498,7 @@ class PauseView(Struct):
 class QuarantineNotice(Struct, kw_only=True):
     test: str
     reason: str
+    since: float
     until: float
     # Who has added it, or removed it. Nobody did if it has `expired`.
     by: str

@@ -150,7 +150,9 @@ class News(Struct):
 
 def _of_quarantine(record: r.Quarantined | r.Unquarantined) -> Item:
     order = record.order
-    told = QuarantineNotice(test=order.test, reason=order.reason, until=order.until, by=order.by)
+    told = QuarantineNotice(
+        test=order.test, reason=order.reason, since=order.since, until=order.until, by=order.by
+    )
     if isinstance(record, r.Quarantined):
         return Item("quarantined", record.at, quarantine=told)
     told.by, told.expired = record.by, record.expired

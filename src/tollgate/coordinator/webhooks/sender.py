@@ -118,7 +118,8 @@ class Sender:
 
 def _subject(item: Item) -> str:
     if item.quarantine:
-        return hashlib.sha256(f"{item.at} {item.quarantine}".encode()).hexdigest()[:16]
+        # It goes by the order, which a restore brings back as it was.
+        return hashlib.sha256(f"{item.quarantine.since} {item.quarantine.test}".encode()).hexdigest()[:16]
     if not item.pause:
         return str(item.change)
     return f"{item.pause.id}-inherited" if item.is_inherited else str(item.pause.id)

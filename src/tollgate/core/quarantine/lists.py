@@ -24,11 +24,22 @@ from tollgate.core.verdicts import controls
 def of_one_list(state: State, suspect: Candidate, builds: Iterable[Build]) -> list[Build]:
     """Those of its builds, or of its controls, that its proof can count."""
     version = state.quarantine.version
-    todays = [each for each in builds if each.quarantine == version]
-    if not version:
-        return todays
-    withheld, change = _withheld_in_proof(state, suspect), suspect.change or 0
-    return [each for each in todays if each.state == "waiting" or _withholds(each, withheld, change)]
+    withheld, change = _withheld_in_proof(state, suspect) if version else (), suspect.change or 0
+
+    def has_it(build: Build) -> bool:
+        is_alike = not version or build.state == "waiting" or _withholds(build, withheld, change)
+        return build.quarantine == version and is_alike
+
+    return [each for each in builds if has_it(each) or _is_a_doubt(each)]
+
+
+def _is_a_doubt(build: Build) -> bool:
+    """A failed control can only speak for the change, so it counts whatever its list."""
+    return build.state == "failed" and _is_control(build)
+
+
+def _is_control(build: Build) -> bool:
+    return build.kind == "main" or build.purpose == "proof_control"
 
 
 def as_in_its_proof(state: State, planned: r.Planned) -> r.Planned:
@@ -65,12 +76,13 @@ def still_holds(state: State, withheld: Withheld) -> bool:
 
 
 def has_verdicts_list(build: Build, appeal: Appeal, change: int) -> bool:
-    return build.quarantine == appeal.quarantine and _withholds(build, appeal.withheld, change)
+    has_it = build.quarantine == appeal.quarantine and _withholds(build, appeal.withheld, change)
+    return has_it or _is_a_doubt(build)
 
 
 def _withholds(build: Build, withheld: tuple[Withheld, ...], suspect: int) -> bool:
     """A control may hold an earlier edit of a file that the suspect edits too, and so withhold more."""
-    if build.kind == "main" or build.purpose == "proof_control":
+    if _is_control(build):
         return _tests(build.withheld) >= _tests(_without(suspect, withheld))
     return _tests(build.withheld) == _tests(withheld)
 

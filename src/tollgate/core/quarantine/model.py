@@ -13,7 +13,7 @@ class QuarantinedTest(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=
     test: str
     reason: str
     by: str = ""
-    # Both are times of day.
+    # When this order was given, and when it expires. Both are times of day.
     since: float
     until: float
     # The files and folders that define it, if the admin has named them. See `own_files`.

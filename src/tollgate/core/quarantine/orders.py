@@ -28,11 +28,9 @@ def addition(state: State, now: float, order: QuarantinedTest) -> r.Quarantined 
         raise Conflict(
             f"that quarantine would already be over: by the gate's clock it is {moment(order.since)}"
         )
-    if earlier := tests.get(order.test):
-        order = replace(order, since=earlier.since)
-    elif len(tests) >= MOST_QUARANTINED:
+    if not (earlier := tests.get(order.test)) and len(tests) >= MOST_QUARANTINED:
         raise Conflict(f"{len(tests)} tests are quarantined, which is the most: remove one, then add this")
-    return None if order == earlier else r.Quarantined(now, order)
+    return None if earlier and replace(order, since=earlier.since) == earlier else r.Quarantined(now, order)
 
 
 def follow_clock(ledger: Ledger, time_of_day: float) -> float | None:
