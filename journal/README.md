@@ -13,6 +13,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [work-per-event](work-per-event.md): Keeping the work for one event from growing with the queue
 - [classes](classes.md): Capping a flood of agents, and sharing the cap between them
 - [large-days](large-days.md): Waits and worker time at 1,000 and 4,000 approvals an hour
+- [timing-of-proofs](timing-of-proofs.md): When the builds of a proof start, and why a job without test names misses its aim
 - [blaming-main](blaming-main.md): Why a verdict needed a passing build of main
 - [controls](controls.md): Telling a broken change from an outage, whatever the job selects
 - [selective-jobs](selective-jobs.md): Which base a build gets

@@ -53,7 +53,6 @@ def test_a_backlog_that_is_longer_than_the_pool_is_carried(long_backlog):
     assert long_backlog.to_the_end().carried_share > 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_such_a_backlog_takes_under_1_4_runs_a_change(long_backlog):
     assert long_backlog.queue_runs_per_change() < 1.4
 

@@ -3,26 +3,29 @@
 B is the suspect. A stays ahead of it, and C has passed without it.
 """
 
+import math
 from functools import reduce
 
 import pytest
 
+from tests.stories import timed
 from tests.stories.timed import HUNG_AT, RUN, TimedStory
 from tollgate.core.policy import Idle
 from tollgate.core.verdicts import controls, short_starts
+from tollgate.core.verdicts.forecast import Lengths
 from tollgate.core.verdicts.short import FAILURES, holds_up_a_pass
 
 
-def begin(effect="breaks"):
-    gate = TimedStory(Idle)
+def begin(effect="breaks", *, named=True):
+    gate = TimedStory(Idle, named=named)
     gate.approve("A")
     gate.approve("B", effect=effect)
     gate.approve("C")
     return gate
 
 
-def suspected(copies, effect="breaks"):
-    gate = begin(effect)
+def suspected(copies, effect="breaks", *, named=True):
+    gate = begin(effect, named=named)
     gate.starts("AC")
 
     def suspect():
@@ -64,6 +67,8 @@ def test_a_long_queue_gets_those_spare_controls_whatever_the_policy_asks(monkeyp
 @pytest.mark.parametrize(("long_from", "is_delayed"), [(1, False), (500, True)])
 def test_a_hang_ahead_of_a_long_queue_can_lose_a_third_of_its_builds(monkeypatch, long_from, is_delayed):
     monkeypatch.setattr(short_starts, "MORE_CONTROLS_AT", (long_from,))
+    # Late builds would serve as spares too.
+    monkeypatch.setattr(short_starts, "WORTH_A_BUILD", math.inf)
     gate = suspected(copies=3, effect="hangs")
     gate.goes_on(HUNG_AT - 10)
     for build in gate.builds("ZAB")[:5]:
@@ -92,3 +97,66 @@ def test_a_pass_that_waits_is_found_however_many_trees_lie_beside_it():
     assert not holds_up_a_pass(gate.world.state, gate.tree("AB"))
     gate.until(lambda: build.state == "passed")
     assert holds_up_a_pass(gate.world.state, gate.tree("AB"))
+
+
+@pytest.mark.parametrize("fails_at", [10, 40, 60, 76, 90])
+def test_the_late_failure_follows_the_pass_closely_however_long_a_failure_takes(monkeypatch, fails_at):
+    monkeypatch.setattr(timed, "FAILS_AT", fails_at)
+    assert runs_until_proven(suspected(copies=1)) <= 1.12
+
+
+def flakes_once(gate, is_the_one):
+    """Fails the first control that `is_the_one`, with no name."""
+    flaked = set()
+
+    def is_down(build):
+        if build.subject and not flaked and is_the_one(build):
+            flaked.add(build.id)
+        return build.id in flaked
+
+    gate.is_down = is_down
+    return flaked
+
+
+def test_controls_go_on_starting_after_one_has_flaked():
+    gate = suspected(copies=1, named=False)
+    flaked = flakes_once(gate, lambda build: True)
+    assert runs_until_proven(gate) <= 2.1
+    assert flaked
+
+
+def blind_suspect(monkeypatch):
+    """Its job gives only an exit status, at the end of a run, as it has for earlier suspects."""
+    monkeypatch.setattr(timed, "FAILS_AT", 96)
+    monkeypatch.setattr(timed, "SERVICE_AT", 96)
+    monkeypatch.setattr(Lengths, "are_blind", True)
+    return suspected(copies=1, named=False)
+
+
+def test_a_blind_suspect_gets_later_builds_in_place_of_controls_that_would_end_too_late(monkeypatch):
+    gate = blind_suspect(monkeypatch)
+    gate.goes_on(0.9 * RUN)
+    assert len(controls.of(gate.world.state, gate.tree("AB"))) == 3
+    first, *_, last = gate.builds("ZAB")
+    assert last.planned_at - first.planned_at > 0.6 * RUN
+
+
+@pytest.mark.parametrize(("covers", "is_delayed"), [(2, False), (0, True)])
+def test_a_flake_of_the_control_after_its_first_failure_costs_no_fourth_run(monkeypatch, covers, is_delayed):
+    monkeypatch.setattr(short_starts, "COVERS", covers)
+    gate = blind_suspect(monkeypatch)
+    first_failure_at = gate.world.now + 96
+    flaked = flakes_once(gate, lambda build: build.planned_at >= first_failure_at)
+    gate.until(lambda: flaked)
+    gate.until(lambda: gate.planner.is_proven(gate.tree("AB")), runs=4)
+    assert (gate.age > 3.5 * RUN) == is_delayed
+
+
+def test_a_job_counts_as_blind_only_while_nearly_all_of_its_suspects_were():
+    lengths = Lengths()
+    for change in range(3):
+        lengths.note(change, 0.95, has_sign=False)
+    assert lengths.are_blind
+    lengths.note(3, 0.95, has_sign=True)
+    lengths.note(4, 0.2, has_sign=False)
+    assert not lengths.are_blind

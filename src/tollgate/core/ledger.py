@@ -16,7 +16,7 @@ from tollgate.core import scopes
 from tollgate.core.apply import apply
 from tollgate.core.effects import Assemble, Dispatch, Effect, Release, Scope
 from tollgate.core.job_sets import JobSets
-from tollgate.core.model import Base, Build, BuildKind, Candidate, Reason, ShardResult
+from tollgate.core.model import Base, Build, BuildKind, Candidate, Reason
 from tollgate.core.quarantine.lists import as_in_its_proof
 from tollgate.core.rules import RuleViolation, has_passed
 from tollgate.core.state import State
@@ -41,11 +41,6 @@ def _failed_anywhere(builds: Iterable[Build]) -> set[str]:
     places = {(each.failure.test, each.seat(each.failure.shard).machine) for each in builds if each.failure}
     machines = Counter(test for test, _ in places if test)
     return {test for test, count in machines.items() if count > AVOIDED_MACHINES}
-
-
-def _went_on(build: Build, result: ShardResult) -> bool:
-    named_at = (each.seconds for each in build.symptoms if each.test and each.shard == result.shard)
-    return 2 * min(named_at, default=result.seconds) < result.seconds
 
 
 def _jobs_to_try(state: State, candidate: Candidate) -> str:
@@ -75,8 +70,6 @@ class Ledger:
         self.effects: list[Effect] = []
         # How many workers the live builds hold or wait for.
         self.workers_wanted = sum(map(_workers_wanted, state.live()))
-        # Whether a shard has run on long after it named a failed test. It only times the starts of a proof.
-        self.job_goes_on = False
         # The planner names a change here, and any news of that one's builds or controls clears it.
         self.quiet_change: int | None = None
         # How many records have told of the end of a probe for a partner, or of one of its shards.
@@ -126,7 +119,6 @@ class Ledger:
                 self.unplaced.pop(record.build, None)
             case r.ShardEnded():
                 self.workers_wanted -= not (build := self.state.builds[record.build]).is_spare
-                self.job_goes_on |= _went_on(build, record.result)
             case r.BuildEnded():
                 self.workers_wanted -= _workers_wanted(build := self.state.builds[record.build])
                 self._subjects.pop(build.id, None)

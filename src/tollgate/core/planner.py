@@ -18,6 +18,7 @@ from tollgate.core.refusals import Refusals
 from tollgate.core.state_view import StateView
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.control_planner import ControlPlanner
+from tollgate.core.verdicts.forecast import Lengths
 from tollgate.core.verdicts.order import Order
 from tollgate.core.verdicts.proof import untried_machine
 from tollgate.core.verdicts.short import ShortRule
@@ -50,6 +51,7 @@ class Planner:
         # The core's own. A policy has `suspect`.
         self.controls = ControlPlanner(ledger, pauses)
         self.hand_merges = HandMerges(ledger, has_forge=bool(config.forge))
+        self._lengths = Lengths()
         self._pass_began = 0
         self.refusals = Refusals(ledger, pauses)
         self._landings = Landings(config, ledger, pauses, self.hand_merges, self.refusals)
@@ -267,9 +269,7 @@ class Planner:
         if not (is_likely or len(order.failures) >= PROMPT_TRIES) or rule.is_vetoed:
             return None
         change = state.changes[suspect.change or 0]
-        starts = ShortStarts(
-            order, self.now, copies - 1, change, job_goes_on=self._ledger.job_goes_on
-        ).starts()
+        starts = ShortStarts(order, self.now, copies - 1, change, self._lengths).starts()
         for _ in range(starts.builds):
             self.start(suspect, "chain", priority, DECIDES)
         if starts.controls:
@@ -292,6 +292,7 @@ class Planner:
             has_copies=in_a_hurry and self.is_large and trial.has_failed_again,
             has_room=self.room > self.capacity // SPARES_FROM,
             is_cramped=is_cramped,
+            is_patient=is_early,
         )
 
     def _start_controls(

@@ -33,6 +33,8 @@ RECENT_CONTROLS = 8
 SHARE_OF_AGE = 0.005
 # A tree whose last so many builds were all lost may be taking workers down, so it is tried once in so long.
 DEADLY_FROM, DEADLY_REST_SECONDS = 20, 3600.0
+# Of controls that have failed in a row.
+TROUBLED_FROM = 3
 
 
 class Wanted(NamedTuple):
@@ -117,8 +119,12 @@ class PendingProof:
             return self._by_the_clock(now, ended[-RECENT_CONTROLS:])
         if (rested_at := self._rested_at(now)) > now:
             return Wanted([], rested_at)
+        # While controls keep failing, one is enough to tell when the trouble is over.
+        is_troubled = [each.state for each in ended[-TROUBLED_FROM:]] == ["failed"] * TROUBLED_FROM
+        if is_troubled and any(each.live and each.purpose == "proof_control" for each in self._later):
+            return Wanted([], None)
         trial = Trial(self._order, self._failed, now)
-        needs = trial.needs(in_a_hurry=False, is_cramped=is_cramped)
+        needs = trial.needs(in_a_hurry=False, is_cramped=is_cramped, is_patient=True)
         lacking, wakes = max(0, needs.controls - needs.serving), [needs.next_round_at]
         if lacking and needs.controls_at > now:
             lacking, wakes = 0, [*wakes, needs.controls_at]

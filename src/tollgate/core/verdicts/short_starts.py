@@ -1,17 +1,19 @@
 """Says when to start the builds that the `short` rule needs. No promise rests on this.
 
 A long queue waits for the slowest of its suspects, so each gets spares for builds that are lost or straggle.
-All times are in runs. See journal/large-days.md.
+All times are in runs. See journal/large-days.md and journal/timing-of-proofs.md.
 """
 
 import math
+import statistics
 from bisect import bisect_left
 from itertools import islice
 from typing import NamedTuple
 
 from tollgate.core.model import Build, Change
 from tollgate.core.state import State
-from tollgate.core.verdicts.order import Order
+from tollgate.core.verdicts.forecast import GOES_ON_FOR, Case, Lengths, seen_case, time_saved
+from tollgate.core.verdicts.order import Order, begins_after
 from tollgate.core.verdicts.short import CONTROLS, FAILURES, OVERDUE, SPREAD
 from tollgate.core.verdicts.trial import uneven
 
@@ -27,14 +29,10 @@ HANG_SPARES = 7
 MOST_REPLACED = 3
 # Later controls start this far apart, until the rule has had its time.
 CONTROL_GAP, LONGEST = 0.2, 1.6
-# More builds start, so far apart, while it is this likely that none will fail after a control's pass.
-LATE_GAP, MOST_RISK = 0.05, 0.02
-# Each must have this chance of failing late enough. Any build is lost or straggles with the other.
-LEAST_CHANCE, SPOILT = 0.75, 0.1
-# Until a build has failed: when one may, as shares of the time that is left, and if its job goes on.
-UNKNOWN_ENDS, LATE_ENDS = (0.1, 0.3, 0.5, 0.7, 0.9), (0.8, 0.87, 0.93, 0.97, 1.02)
-# Failures that have come at much the same time may still vary by these factors.
-BLUR = (0.93, 1.0, 1.07)
+# More builds start, so far apart, if each is expected to bring the late failure forward by so much.
+LATE_GAP, WORTH_A_BUILD = 0.04, 0.015
+# Where any flake of a control is a veto, so many controls begin soon after the first failure, so far apart.
+COVERS, COVER_GAP = 2, 0.05
 LEAST_RUN_SECONDS = 1.0
 
 
@@ -48,23 +46,30 @@ class Starts(NamedTuple):
 class ShortStarts:
     """For a suspect with no veto."""
 
-    def __init__(
-        self, order: Order, now: float, spares: int, change: Change, *, job_goes_on: bool = False
-    ) -> None:
+    def __init__(self, order: Order, now: float, spares: int, change: Change, lengths: Lengths) -> None:
         state = order.state
-        self._more_controls = bisect_left(MORE_CONTROLS_AT, len(state.queue) - state.position(change))
-        self._may_hang = self._more_controls > 0 and any(
-            each.silent_index for each in state.builds_of(change)
-        )
-        self._job_goes_on = job_goes_on
+        more_controls = bisect_left(MORE_CONTROLS_AT, len(state.queue) - state.position(change))
+        self._first_controls = CONTROLS + max(1 + more_controls, spares - 1)
+        self._may_hang = more_controls > 0 and any(each.silent_index for each in state.builds_of(change))
+        self._lengths = lengths
         self._order, self._now, self._spares = order, now, spares
         self._failures, self._passed = order.failures, order.passed_controls
-        lengths = [order.state.trend.median_run_seconds, *(each.seconds for each in self._passed[:1])]
-        self._run = max(lengths) or _first_guess(order.state, now)
+        runs = [order.state.trend.median_run_seconds, *(each.seconds for each in self._passed[:1])]
+        self._run = max(runs) or _first_guess(order.state, now)
         self._live = self._counted([each for each in order.tries if each.live])
         self._tries = sorted((*self._failures, *self._live), key=lambda each: each.id)
         may_pass = self._counted([each for each in order.controls if each.may_pass], are_controls=True)
         self._hopeful = sorted((*self._passed, *may_pass), key=lambda each: each.id)
+        has_sign = any(each.symptoms for each in self._tries)
+        if len(self._failures) >= FAILURES // 2:
+            length = statistics.median(each.seconds for each in self._failures) / self._run
+            lengths.note(change.id, length, has_sign=has_sign or any(b.named_at for b in self._failures))
+        # It is expected to show nothing until its builds end, at about the time of its verdict.
+        self._is_blind = (
+            lengths.are_blind
+            and not has_sign
+            and all(not each.named_at and each.seconds >= GOES_ON_FOR * self._run for each in self._failures)
+        )
 
     def _counted(self, live: list[Build], *, are_controls: bool = False) -> list[Build]:
         """All but the first few that will hardly serve. If there are more, so might their replacements."""
@@ -84,6 +89,9 @@ class ShortStarts:
             return Starts(max(0, PAIR - len(self._tries)), 1, now + GAP * self._run)
         lacking = self._lacking()
         build_at = self._after(self._tries, GAP) if lacking else self._late_build_at()
+        if self._is_blind and not self._failures and self._age(self._hopeful[0]) < 1:
+            # A later control could not end before the verdict is due, so a later build takes its place.
+            build_at = min(build_at, self._after(self._tries, CONTROL_GAP))
         control_at = self._next_control_at()
         wakes = [at if at > now else now + GAP * self._run for at in (build_at, control_at)]
         running = (each for each in (*self._live, *self._hopeful) if each.live and self._is_on_time(each))
@@ -119,13 +127,27 @@ class ShortStarts:
         return max(0, FAILURES + spares - len(self._tries))
 
     def _next_control_at(self) -> float:
+        if self._lacks_cover():
+            return self._after(self._hopeful, COVER_GAP)
         if len(self._passed) >= CONTROLS:
             return math.inf
-        if len(self._hopeful) < CONTROLS + max(1 + self._more_controls, self._spares - 1):
+        if len(self._hopeful) < self._first_controls:
             return self._after(self._hopeful, GAP)
-        if self._age(self._hopeful[0]) > LONGEST:
+        if self._is_blind or self._age(self._hopeful[0]) > LONGEST:
             return math.inf
         return self._after(self._hopeful, uneven(CONTROL_GAP, len(self._hopeful)))
+
+    def _lacks_cover(self) -> bool:
+        """If the one control between two failures flaked, the full proof would take a fourth run."""
+        if not (self._is_blind and self._failures):
+            return False
+        first = min(self._failures, key=lambda each: each.ended_index)
+        return sum(begins_after(each, first) for each in self._hopeful) < COVERS
+
+    @property
+    def _left(self) -> float:
+        """Until a control passes. Some may be spoilt, so this goes by the last but one of the first."""
+        return 0.0 if self._passed else max(GAP, 1 - self._age(self._hopeful[: self._first_controls - 1][-1]))
 
     def _late_build_at(self) -> float:
         """The failures must have begun over some time, and one must end after a control's pass."""
@@ -137,38 +159,20 @@ class ShortStarts:
         first_pass = min((each.ended_index for each in self._passed), default=math.inf)
         if any(each.ended_index > first_pass for each in self._failures):
             return math.inf
-        # The first control may be spoilt, so this goes by the second.
-        left = 0.0 if self._passed else 1 - self._age(self._hopeful[:CONTROLS][-1])
-        lengths = self._lengths()
-        risk = math.prod(1 - (1 - SPOILT) * _outlasts(lengths, self._age(each), left) for each in self._live)
-        if risk <= MOST_RISK:
+        # A hang ends long after any pass.
+        if any(each.silent_index for each in self._live):
             return math.inf
-        useful_in = left - lengths[int((1 - LEAST_CHANCE) * len(lengths))]
-        return max(self._after(self._tries, LATE_GAP), self._now + useful_in * self._run)
+        if (due := self._after(self._tries, LATE_GAP)) > self._now:
+            return due
+        ages = [*map(self._age, self._live)]
+        is_worth_it = time_saved(self._cases(ages), ages, self._left, LATE_GAP) >= WORTH_A_BUILD
+        return self._now if is_worth_it else self._now + LATE_GAP * self._run
 
-    def _lengths(self) -> list[float]:
-        """How long a build of the suspect may take to fail, shortest first. All are as likely."""
-        oldest = max(map(self._age, self._live), default=0.0)
+    def _cases(self, ages: list[float]) -> list[Case]:
         if self._failures:
-            ended = [each.seconds / self._run * blur for each in self._failures for blur in BLUR]
-        else:
-            ended = []
-        # The quickest failures come first, so each build that has outlasted them has its say too.
-        longest = max(ended, default=0.0)
-        outlasting = [each for each in self._live if self._age(each) >= longest]
-        if any(each.silent_index for each in outlasting):
-            later = [math.inf]
-        elif self._job_goes_on or any(each.named_at for each in outlasting):
-            later = [max(oldest, each) for each in LATE_ENDS]
-        else:
-            later = [oldest + each * max(1 - oldest, GAP) for each in UNKNOWN_ENDS]
-        return sorted(ended * len(later) + later * len(BLUR) * len(outlasting))
-
-
-def _outlasts(lengths: list[float], age: float, left: float) -> float:
-    """The chance that a build of this age goes on for the time that is `left`."""
-    possible = sum(each >= age for each in lengths)
-    return sum(each >= age + left for each in lengths) / possible if possible and left > 0 else left <= 0
+            return [seen_case([each.seconds / self._run for each in self._failures], ages)]
+        goes_on = any(each.named_at for each in self._live)
+        return self._lengths.cases(GOES_ON_FOR * goes_on)
 
 
 def _first_guess(state: State, now: float) -> float:

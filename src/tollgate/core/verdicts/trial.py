@@ -12,6 +12,8 @@ from tollgate.core.verdicts.tally import unstuck
 # The last control is timed to end this share of a run after the deciding build.
 MARGIN = 0.1
 PROMPT_TRIES = 2
+# An early verdict mostly comes within this share of a run after a control's pass.
+PROMPT = 0.2
 # Once so many last controls have ended too early, the next one waits for the deciding build's end.
 EARLY_TRIES = 2
 # In a large pool, if the queue waits for the full proof. A control may flake, and any build may straggle.
@@ -57,9 +59,18 @@ class Trial:
         return len(self._order.failures) >= PROMPT_TRIES
 
     def needs(
-        self, *, in_a_hurry: bool, has_copies: bool = False, has_room: bool = False, is_cramped: bool = False
+        self,
+        *,
+        in_a_hurry: bool,
+        has_copies: bool = False,
+        has_room: bool = False,
+        is_cramped: bool = False,
+        is_patient: bool = False,
     ) -> Needs:
-        """In a hurry, more builds start before the first control has shown that the prefix is sound."""
+        """In a hurry, more builds start before the first control has shown that the prefix is sound.
+
+        Nobody waits for a proof that `is_patient`, so each of its builds serves all the counts that it can.
+        """
         order, state = self._order, self._state
         if not order.failures:
             return Needs(int(not self._live))
@@ -69,14 +80,21 @@ class Trial:
             needs = self._after(control, has_copies=has_copies)
         else:
             needs = self._first_control(between, has_copies=has_copies)
-        needs = needs._replace(builds=max(needs.builds, self._late_builds()))
+        if control or not (is_patient and self._may_put_off_late_builds()):
+            needs = needs._replace(builds=max(needs.builds, self._late_builds()))
         if control and is_cramped and proof.hangs_in_turn(order) and any(proof.lacking(order)):
             return self._next_turn()
         is_likely = control or (in_a_hurry and self.has_failed_again and not self._is_in_doubt())
         run = control.seconds if control else state.trend.median_run_seconds
         # One doubt may be a flake. With more, haste would only crowd the failures into one bad spell.
         gap = CLOSE_GAP if has_copies and proof.doubts(order) <= 1 else ROUND_GAP
-        return self._with_round(needs, gap * run, SPARES * (in_a_hurry and has_room)) if is_likely else needs
+        spares = SPARES * (in_a_hurry and has_room)
+        if has_copies and self._may_have_only_flaked:
+            if self._is_in_doubt():
+                return self._with_control(needs, gap * run, spares)
+            needs = self._with_round(needs, gap * run, spares)
+            return self._with_spare_round(needs, ROUND_GAP * run) if spares else needs
+        return self._with_round(needs, gap * run, spares) if is_likely else needs
 
     def needs_for_four_steps(self, *, is_cramped: bool) -> Needs:
         """For a verdict that comes before the full proof's counts. See `steps_first`."""
@@ -88,6 +106,12 @@ class Trial:
             return self.needs(in_a_hurry=False, is_cramped=is_cramped)
         needs = self._after(control, has_copies=False)
         return needs._replace(builds=max(needs.builds, steps_first.lacking(order, self._live)))
+
+    def _may_put_off_late_builds(self) -> bool:
+        """One of them could then be the deciding build. But while the verdict waits, a pass would stop it."""
+        passed = self._order.passed_controls
+        is_prompt = all(self._now - (each.ended_at or 0) < PROMPT * each.seconds for each in passed)
+        return self._order.follows_verdict or is_prompt
 
     def _late_builds(self) -> int:
         """The rounds that are left would begin late enough too."""
@@ -155,7 +179,9 @@ class Trial:
             gap /= 2
         live_controls = [each for each in self._controls if each.live]
         lacks_build = bool(failures) and failures + spares > proof.times_begun(self._live)
-        lacks_control = bool(passes) and passes + spares > proof.times_begun(live_controls)
+        # A last control that is yet to start will count too.
+        to_come = needs.serving < needs.controls and needs.controls_at > self._now and not spares
+        lacks_control = bool(passes) and passes + spares > proof.times_begun(live_controls) + to_come
         # Once a control has failed, one bad spell must not fail a row of builds unseen.
         lacks_control |= lacks_build and bool(self._order.failed_alike(self._controls))
         waiting = sum(each.state == "waiting" for each in (*self._live, *live_controls))
@@ -169,6 +195,37 @@ class Trial:
             return needs
         running = len(live_controls)
         return needs._replace(serving=running, controls=running + 1, controls_at=self._now)
+
+    @property
+    def _may_have_only_flaked(self) -> bool:
+        """Whether its own tree never passed, and just one control failed, or two beside several passes."""
+        failed = sum(each.state == "failed" for each in self._controls)
+        order = self._order
+        return not order.passes and 0 < failed <= 1 + (len(order.passed_controls) >= CONTROL_COPIES)
+
+    def _with_control(self, needs: Needs, gap: float, spares: int) -> Needs:
+        """A failure would prove little now, but a control takes a whole run and convicts nobody."""
+        live = [each for each in self._controls if each.may_pass]
+        # Until a control has passed, the one that failed is not counted yet.
+        passes = proof.lacking(self._order)[1] + (not self._order.passed_controls)
+        if passes + spares <= proof.times_begun(live) or any(each.state == "waiting" for each in live):
+            return needs
+        if (due := self._next_round_at(gap)) > self._now:
+            return needs._replace(next_round_at=due)
+        next_round_at = self._now + max(gap / 2, LEAST_GAP_SECONDS)
+        return Needs(needs.builds, len(live), len(live) + 1, self._now, next_round_at=next_round_at)
+
+    def _with_spare_round(self, needs: Needs, gap: float) -> Needs:
+        """Rounds go on until the proof is complete. One more flake would otherwise cost another run."""
+        builds = (*self._order.tries, *self._controls)
+        if needs.builds or needs.next_round_at or any(each.state == "waiting" for each in builds):
+            return needs
+        if len(self._order.failures) >= proof.MOST_FAILURES or proof.find(self._order, self._failed):
+            return needs
+        if (due := self._next_round_at(gap)) > self._now:
+            return needs._replace(next_round_at=due)
+        running = sum(each.live for each in self._controls)
+        return Needs(1, running, running + 1, self._now, next_round_at=self._now + gap / 2)
 
     def _next_round_at(self, gap: float) -> float:
         builds = (*self._order.tries, *self._controls)

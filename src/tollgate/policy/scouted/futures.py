@@ -14,6 +14,8 @@ from tollgate.policy.scouted.round import Round
 
 WHY = "A change ahead is in doubt, and this build is for another outcome"
 COPIES = 2
+# One named failure that no other build shares is left to probes, unless it is this unlikely to be a flake.
+LONE_FROM = 0.75
 # In runs: how long a suspect is left alone once its build has been cancelled.
 RESTS = 0.2
 # Beside reading one build.
@@ -55,6 +57,8 @@ def _forks(round: Round) -> set[Entry]:
     tuning, run, now = round.tuning, round.job.run, round.planner.now
     forks = set()
     for hunt in round.lasting_hunts:
+        if hunt.finding.real < LONE_FROM and len(hunt.failures) == 1 and not round.job.is_blind:
+            continue
         answered_at = now + hunt.finding.pattern.seconds * (round.job.shuffled < 0.5)
         for entry in filter(None, map(round.line.columns.get, hunt.finding.chances)):
             is_late = answered_at - entry.change.approved_at > tuning.futures_after * run

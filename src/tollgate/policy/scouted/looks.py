@@ -122,7 +122,7 @@ class Looks:
             is_only_look = kind == SURVEY and not batch[0].looks[FIRST]
             gather = tuning.gather[kind and not is_only_look] * run
             # Larger batches take fewer scouts for each change.
-            gather *= 2 if round.is_thin and not round.is_wary else 1
+            gather *= 1 if round.is_wary else 2 if round.is_thin else round.patience
             if not 0 <= now - min(map(wanting.__getitem__, batch)) < gather:
                 self._send(round, kind, batch, shards)
 

@@ -18,6 +18,8 @@ KNOWN_FROM = 0.8
 FEW_CHANGES = 32
 # In runs. Most doubts are settled this soon, by builds that were already running.
 SETTLES_WITHIN = 0.06
+# Of a cheap batch, in the usual time to gather one.
+BUSY_FROM = 0.38
 # Of changes in the queue.
 WARY_FROM = 128
 
@@ -44,11 +46,21 @@ class Round:
         """Whether to build only what landing needs. A busy pool must keep room for proofs and restarts."""
         line, tuning = self.line, self.tuning
         # A change waits up to about two runs, so a longer queue is as heavy a load.
-        in_a_run = max(
-            2 * line.approved_since(self.planner.now - self.job.run / 2), (line.end - line.head) / 2
-        )
+        in_a_run = max(self.changes_a_run, (line.end - line.head) / 2)
         is_heavy = in_a_run > tuning.thin_from * self.planner.capacity + FEW_CHANGES
         return is_heavy or self.is_wary or not tuning.own_builds
+
+    @cached_property
+    def changes_a_run(self) -> int:
+        return 2 * self.line.approved_since(self.planner.now - self.job.run / 2)
+
+    @cached_property
+    def patience(self) -> float:
+        """How many times as long to gather a batch. It saves few workers unless many changes come."""
+        cheap, gathered = self.tuning.cheap_batch, self.tuning.gather[0] * self.changes_a_run
+        # Until some builds have passed, the length of a run is a guess.
+        is_busy = gathered > BUSY_FROM * cheap and self.job.straggling < math.inf and not self.job.is_blind
+        return min(max(cheap / gathered, 1), 2) if is_busy else 1
 
     @cached_property
     def survey_masks(self) -> float:

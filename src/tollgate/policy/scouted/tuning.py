@@ -24,7 +24,9 @@ class Tuning:
     # For a first look and a survey: how long changes are gathered, and the largest batch.
     gather: tuple[float, float] = (0.05, 0.1)
     batch: tuple[int, int] = (45, 70)
-    # The same for a look with three scouts for each change. Eight scouts tell so many apart.
+    # A busy day gathers them for up to twice as long, so that a first look has so many changes.
+    cheap_batch: int = 21
+    # The largest batch of a look with three scouts for each change. Eight scouts tell so many apart.
     dense_batch: int = 56
     # A first look takes along changes to the same projects, up to so many masks.
     relative_masks: float = 0.08
