@@ -128,3 +128,23 @@ The client also stopped waking each late request twice a second to ask whether i
 - **A burst of 500** is mostly the wait for its handshakes, and then for one fetch and one push.
 - **The command line** starts in 0.35 s of CPU, or 0.1 s for `--help`. Importing aiohttp is half of that. It was left alone.
   In one run of `benchmarks/latency.py` with 1,000 queued, that start was most of each ordinary command's 0.4 to 0.55 s. `up` took 1.5 s, `audit` 1.1 s, a page 0.7 s at most, and the slowest request 0.14 s.
+
+## Bundles
+
+A standby now passes on its first 16 approvals as before, and gathers any more for 0.1 s into bundles of up to 200. A bundle is one request, whose answers come back in any order. Each approval keeps its own token and goes through the same handler as one that comes alone.
+The leader learns that a sender has given up only from the end of its connection. So a standby that gives up on one approval ends its whole bundle, and the others get 503. A WebSocket would have saved the 0.1 s, but that end would then cost every approval under way.
+
+Three runs of `burst 10000` for each commit, alternately, on nine cores of a quiet machine:
+
+| | c4126992 | 5e2cbb6b |
+| --- | --- | --- |
+| Approvals a second | 164, 171, 220 | 223, 212, 250 |
+| Over bare git | 0.38, 0.46, 0.44 | **0.50, 0.54, 0.52** |
+| Refusals with `Retry-After` | 2,103, 1,615, 0 | None |
+| The leader's CPU, s | 42, 41, 32 | 31, 32, 26 |
+| The standbys' CPU, s | 84, 73, 51 | 48, 55, 42 |
+
+The later commit also passes on 2,000 at once, in place of 1,000. In one run each on a busy machine, bundles alone gave 0.58, and with that 0.63.
+**The aim of 0.6 is still missed.** In the second of those, a typical approval spent 23 of its 28 s before admission. What remains is the 10,000 callers' own handshakes, of which a third are on the leader's thread.
+
+Nothing was changed for builds with 2,000 ahead. In a new profile of the merging process, comparing trees took 35%, git's merges and learning from them 30%, joining trees 18% and writing them 14%. No one part would give the factor of five that a new chain lacks.

@@ -49,3 +49,30 @@ The next things to try are to let the policy rest only while the loop has other 
 
 On a virtual host of eight cores that ran nothing else, `--kills 2 --queued 12000` at commit 820992e6 killed two leaders in turn. The fake workers filled those cores, and 1,741 and 1,353 builds were running.
 The first merge came after 5.5 and 11.7 s, and the first new build after 6.7 and 22.9 s. The second kill was not profiled. So a regression against the first rows, which had twelve cores, is still not ruled out.
+
+## Following the bottleneck again
+
+The first build had flattered the gate, since the core starts a few builds without the policy. In a run of 47b17c51 whose first build came after 5.1 s, the policy planned nothing for 17 s, and about 400 builds had started after 30 s. The benchmark now also times the hundredth build.
+
+I had blamed the policy's work. Played alone on that leader's state, its first round took 1.1 to 2.2 s of CPU before it planned. Samples of the leader showed where the rest went.
+
+| For the 32 s after the election | Share of the loop | Cause | Change |
+| --- | --- | --- | --- |
+| Merging scouts again | 64% | Every scout that had begun in the last 30 s was merged again, in case its worker lacked the tree. The first landing made them void, which sends each stacked change to git by itself, and each such step planned 400 others in vain. | A running scout is merged again only when a worker asks for its tree. That also serves a worker that takes longer than 30 s. |
+| The policy | 11% | Its round has 150 to 300 steps. Each waited for a write to the store, and after the first ten seconds also for four times its own length. | An unfinished round goes on during writes. It gets half of a busy loop, and all of an idle one. This holds in any round, and replaces the first seconds' rule. |
+
+The two changes were not measured alone. Each line below is one kill, on eight cores of a machine at a load of 30 to 65, but for the first, when it was nearly quiet.
+
+| Code | Changes | Workers, and builds running | Merged | First build | Hundredth build |
+| --- | --- | --- | --- | --- | --- |
+| 47b17c51 | `target` | 4,500 and 3,893 | 3.7 | 5.1 | 20 to 23 |
+| With both changes | `target` | 4,500 and about 3,000 | 4.2 | 8.6 | 11.2 |
+| 22beece6 | `target` | 4,500 and 3,787 | 4.6 | 12.4 | 16.2 |
+| 22beece6 | Clean | 16,000 and 2,540 | 4.5 | 5.6 | 7.9 |
+
+The last row is no worse than the first table's 3cb73294, which had twelve quiet cores. **The first merge now meets the aim in these runs, and the first build still misses it.**
+
+What stands in the way is now the policy's first round itself. In the second row the loop was at most a fifth idle after the branch was held: 2 s went to reading the builds, and 3.5 s to weighing the failures.
+A policy that is kept warm on the standbys would save the reading. It was not built. At 20 times the real speed an ordinary round of that backlog also takes seconds, since most hunts are due again after the gap.
+
+A sweep of old merges also took a standby's whole loop for 3 s. It now works in turns, which was not measured.

@@ -53,3 +53,20 @@ What stands in the way: etcd and its guards take 0.3 cores with no gate, and the
 - The wait for a place first had a fixed limit, against frozen holders. On a small machine all waiters would have reached it together. A place now counts as lost only when nobody has taken it for twice the longest hold.
 - `tollgate up` asked every gate again from the first, ten times a second, and gave up on a start that was going well.
 - A gate that was still starting was reported as an earlier release, since the front's answer named no protocol.
+
+## Standbys that glance
+
+A standby's look read four rows from two members. While the record stands still, it now reads only the lease and the record's end, and all four every 10 s. A campaign still reads them all.
+A standby also rests whenever no record has come, where it used to need an empty queue. It has nothing to do while a build runs.
+
+At 47e4fc36, one run of `gates.py idle` on eight cores of a busy machine took **2.38 cores for 200 gates**: 1.32 for the coordinators, 0.83 for the store and 0.23 for the cells. All 200 leaders kept their terms. One gate failed over in 2.4 to 3.0 s, and a coordinator's 70 in 15 s.
+The earlier commit was not run again beside it. The coordinators and cells also fell by a fifth, which is probably the machine, so I credit the glances only with the store's further quarter. The standbys' rest was not shown to gain anything.
+
+**That none of 200 starves is still not shown.** `crowd` used to wait for every backlog, which needs about half an hour. It now ends once each gate has merged something.
+
+| Cores | Run | Outcome |
+| --- | --- | --- |
+| 8 | The defaults, and then `--workers 200 --changes 1000 --seconds 200` with these changes | The cores were full, and some approvals got no answer in 300 s. In the second run, 49 gates had merged by then. The gates' processes took 3.5 cores, their git 2, the store 1.1 and the fake jobs 0.9. |
+| 32 | `--seconds 30 --speed 140`, three times before these changes and three after | None ended within my limit of 200 s, and each used about 25 cores on average. That limit left too little room, so these runs gave no figures. |
+
+So a gate that has work costs far more than an idle one, and hundreds at once fill the machine before the sharing of workers is put to the test. The next step is to count what one busy gate's git is asked for.
