@@ -67,6 +67,7 @@ The earlier commit was not run again beside it. The coordinators and cells also 
 | Cores | Run | Outcome |
 | --- | --- | --- |
 | 8 | The defaults, and then `--workers 200 --changes 1000 --seconds 200` with these changes | The cores were full, and some approvals got no answer in 300 s. In the second run, 49 gates had merged by then. The gates' processes took 3.5 cores, their git 2, the store 1.1 and the fake jobs 0.9. |
+| 8 | `--gates 50 --workers 100 --changes 500 --seconds 60`, once | **All 50 merged**, and no leader changed. All 35 gates with one change started while main's backlog was still being built, and waited 1.3 runs at the median and 1.9 at most. |
 | 32 | `--seconds 30 --speed 140`, three times before these changes and three after | None ended within my limit of 200 s, and each used about 25 cores on average. That limit left too little room, so these runs gave no figures. |
 
 So a gate that has work costs far more than an idle one, and hundreds at once fill the machine before the sharing of workers is put to the test. The next step is to count what one busy gate's git is asked for.
