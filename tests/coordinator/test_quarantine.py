@@ -78,6 +78,7 @@ async def withheld(site, commit):
     [
         ({"api/tests/test_ab.py": "def test_bc(): pass", "net/dialler/a": "Sum"}, []),
         ({"api/tests/test_a.py": "pass"}, [PYTEST]),
+        ({"CHANGES.md": "TestSum, SumCheck and login"}, [OTHER]),
         ({"sum/all_test.go": "It no longer spells the name."}, [GO]),
         ({"new/a_test.go": "func TestSum("}, [GO]),
         ({"java/Checks.kt": None}, [GRADLE]),

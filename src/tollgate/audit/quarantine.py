@@ -12,6 +12,7 @@ from tollgate.audit.history import OF_AN_APPEAL, Build, History, Merge, later_pa
 from tollgate.audit.shell import Git
 
 CITED = ("build", "first_failure", "control", "last_control")
+PROSE = (".md", ".rst", ".adoc")
 # Of paths, for one run of git.
 MOST_ARGUMENTS = 200
 
@@ -113,7 +114,9 @@ def check_excused_edits(git: Git, merges: Iterable[Merge], history: History, fin
         paths = output.decode(errors="replace").split("\0")[:-1]
         excused = {test: files for test, files in listed.items() if test not in _tests(build)}
         words = {test: word for test, files in excused.items() if (word := _word(test, files))}
-        spelled = _spelled(git, [*words.values()], merge, paths)
+        spelled = _spelled(
+            git, [*words.values()], merge, [each for each in paths if not each.endswith(PROSE)]
+        )
         edited = [
             test
             for test, files in excused.items()

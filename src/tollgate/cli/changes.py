@@ -213,7 +213,7 @@ async def _send(client: Client, path: str, body: dict[str, Any], deadline: float
             if deadline is None or time.monotonic() >= deadline:
                 raise TollgateError(_not_queued(reply.json(), has_waited=deadline is not None))
             body = body | {"held_since": reply.json()["held_since"]}
-            reporter()(f"Waiting its turn: {reply.json()['why']}")
+            reporter()(f"Waiting its turn in class {reply.json()['class']}")
             # Those that were refused together must not come back together.
             await asyncio.sleep(min(reply.rest_seconds * random.uniform(1, 1.5), deadline - time.monotonic()))
         return reply.result()

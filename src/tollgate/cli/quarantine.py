@@ -52,6 +52,7 @@ async def add(gate: Gate, test: str, reason: str, until: float | None, files: tu
     elif added:
         say(f"{test} is quarantined until {moment(added['until'])}. Running builds are not affected.")
         say(f"It is not excused in a build that holds an edit of {added['own_files']}.")
+        say(f"After the next build, {gate.command('quarantine list')} shows if a job knows that name.")
     else:
         say(f"The quarantine of {test} has already ended.")
 

@@ -83,7 +83,8 @@ class Edits:
             for entry in entries if not found >= self._owners.found_by_content else ():
                 if stat.S_ISREG(entry.mode):
                     bytes_left -= objects.size_of(entry.id)
-                    found |= self._in(entry) if bytes_left >= 0 else self._owners.found_by_content
+                    spelled = self._in(entry) if bytes_left >= 0 else self._owners.found_by_content
+                    found |= self._owners.defined_by(path, spelled)
             await self._turns.take()
         return found
 

@@ -7,11 +7,12 @@
     //pkg:sum_test                all in a folder named pkg, and each that spells sum_test
     any other                     each that spells any of its words, in any case
 
+Prose, such as a changelog, defines none of the first four kinds.
 An order's `files` count too. They take the place of the wide rules: the `def`, the folder, and any word.
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from typing import NamedTuple
 
 from tollgate.core.quarantine.model import Listing
@@ -21,6 +22,7 @@ _GO = re.compile(r"((?:Test|Example|Fuzz|Benchmark)\w+)(/.*)?")
 _GRADLE = re.compile(r"(\w+) > .*")
 _BAZEL = re.compile(r"(?:@[^/\s]*)?//([^:\s]*)(?::(\S+))?")
 _WORD = re.compile(r"[^\W_]{3,}")
+PROSE = (".md", ".rst", ".adoc")
 _IN_MOST_FILES = {"test", "tests", "spec", "the", "and", "for", "not", "with"}
 
 
@@ -78,17 +80,23 @@ class Owners:
                 self._anywhere.setdefault(own.anywhere, set()).add(test)
             for word in own.words:
                 self._words.setdefault((word.encode(), own.ignores_case), set()).add(test)
+        self._in_prose = {test for (_, is_wide), tests in self._words.items() if is_wide for test in tests}
         self.word_count = len(self._words)
         self.found_by_content = frozenset[str]().union(*self._words.values())
 
     def of_path(self, path: str) -> set[str]:
-        found = self.of_content(path.encode(errors="replace")) | self._anywhere.get("", set())
+        found = self.defined_by(path, self.of_content(path.encode(errors="replace")))
+        found |= self._anywhere.get("", set())
         parts = path.split("/")
         for end in range(1, len(parts) + 1):
             found.update(self.named.get("/".join(parts[:end]), ()))
             for stretch in _endings(parts[:end]):
                 found.update(self._anywhere.get(stretch, ()))
         return found
+
+    def defined_by(self, path: str, spelled: Set[str]) -> set[str]:
+        """Those of the tests that this file spells which it may also define."""
+        return self._in_prose & spelled if path.endswith(PROSE) else set(spelled)
 
     def of_content(self, content: bytes) -> set[str]:
         found, lowered = set[str](), None

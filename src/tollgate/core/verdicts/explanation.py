@@ -83,7 +83,7 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
 def _not_excused(change: Change, build: Build) -> list[str]:
     edited = (each.test for each in build.withheld if each.change == change.id)
     return [
-        f"{test} is quarantined, but this change edits its file: it must pass, or be skipped or deleted."
+        f"{test} is quarantined, but this change edits its file, or one that may define it. So it must pass."
         for test in edited
         if not build.named_at or any(name.startswith(test) for name in build.named_at)
     ][:1]
