@@ -123,8 +123,10 @@ def test_each_gate_inherits_the_file_and_its_limits_unless_it_has_its_own():
     assert (heir.jobs_file, heir.job_limits.labels) == (".tollgate.toml", ("gpu",))
     assert (fixed.jobs_file, fixed.jobs[0].command) == (None, "make")
     assert (guest.jobs_file, guest.job_limits.labels) == ("ci/jobs.toml", ())
-    # What the repository lists is masked, and gives it none of another's variables.
-    with_jobs = guest.with_jobs(parse_jobs_file(f'{JOB}secrets = ["KEY"]'.encode(), guest).jobs)
+    for gate, unlisted in (heir, "THEIRS"), (guest, "KEY"):
+        with pytest.raises(BadJobsFile, match=f"to keep {unlisted} from the other gates"):
+            parse_jobs_file(f'{JOB}secrets = ["{unlisted}"]'.encode(), gate)
+    with_jobs = guest.with_jobs(parse_jobs_file(f'{JOB}secrets = ["THEIRS"]'.encode(), guest).jobs)
     assert with_jobs.tenant == guest.tenant
     assert (guest.tenant.secrets, guest.tenant.withheld) == (("THEIRS",), ("KEY",))
 

@@ -67,6 +67,8 @@ def test_a_try_runs_mains_jobs_whatever_its_own_file_says(gate):
 def test_a_local_copy_is_checked_against_the_running_gates_limits(gate, tmp_path):
     (copy := tmp_path / FILE).write_text(FIRST + "labels = ['prod']")
     assert "allows gpu" in gate.cli("check", copy, status=1).stdout
+    copy.write_text(FIRST + "secrets = ['UNLISTED']")
+    assert "from the other gates" in gate.cli("check", copy, status=1).stdout
 
 
 def test_only_an_admin_waives_and_must_say_why(gate):

@@ -5,6 +5,8 @@ import socket
 import uuid
 from pathlib import Path
 
+import pytest
+
 from tests.cluster.harness import Api, until
 
 # The change's own script is the job, so each try says what it checks.
@@ -195,18 +197,26 @@ paths = ["docs/**"]
 secrets = ["OF_DOCS"]
 command = "false"
 """
-WITH_JOBS_FILE = """
+ALONE = """
 repo.jobs_file = "jobs.toml"
-job_limits.secrets = ["OF_SERVER"]
+job_limits.secrets = ["OF_SERVER", "OF_RELEASE"]
+"""
+# One of several gates must list the secrets of its jobs file in the server's too.
+AMONG_OTHERS = """
+repo.jobs_file = "jobs.toml"
+job_limits.secrets = ["OF_SERVER", "OF_DOCS"]
 gates = [{ name = "rel", branch = "release", jobs = [{ command = "true", secrets = ["OF_RELEASE"] }] }]
 """
 
 
-def test_a_try_runs_those_of_mains_jobs_that_it_needs_and_gets_no_other_jobs_secret(gate, project, tmp_path):
+@pytest.mark.parametrize("settings", [ALONE, AMONG_OTHERS], ids=["alone", "among others"])
+def test_a_try_runs_those_of_mains_jobs_that_it_needs_and_gets_no_other_jobs_secret(
+    gate, project, tmp_path, settings
+):
     project.git("push", "origin", "HEAD:refs/heads/release")
     main = project.branch("jobs", {"jobs.toml": JOBS_FILE})
     project.git("push", "origin", f"{main}:refs/heads/main")
-    (file := tmp_path / "settings.toml").write_text(WITH_JOBS_FILE)
+    (file := tmp_path / "settings.toml").write_text(settings)
     secrets = dict.fromkeys(("OF_DOCS", "OF_SERVER", "OF_RELEASE"), "a-value")
     gate.cli("up", "--repo", project.origin, "--config", file, "--workers", 2, **secrets)
     gate.cli("quarantine", "add", "test_flaky", "--reason", "it is flaky")

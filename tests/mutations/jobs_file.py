@@ -14,6 +14,11 @@ LISTED = {
         ("the server bounds the shards", "if shards > limits.max_shards:", "if False:"),
         ("the server bounds labels and runners", "if each not in allowed", "if False"),
         ("the server must allow an unsealed job", "job.asks_for_seal or limits.unsealed", "True"),
+        (
+            "several gates know each other's secrets",
+            "if is_shared and each not in limits.secrets",
+            "if False",
+        ),
         ("the server's secrets are masked", "{*job.secrets, *limits.secrets}", "{*job.secrets}"),
     ],
     ("git/merge/jobs_files.py", GIT): [
@@ -57,6 +62,13 @@ LISTED = {
             '"chain" if self.beside else self.kind',
             "self.kind",
         ),
+    ],
+    ("core/verdicts/trial.py", "tests/stories/test_full_proof.py"): [
+        (
+            "a policy's tries can't starve the controls",
+            "return len(self._order.failures) >= proof.MOST_FAILURES and",
+            "return False and",
+        )
     ],
     ("core/appeals/rebuilds.py", STORIES): [
         ("an edit's control runs the jobs from before it", "if is_control and appeal.control_job", "if False")

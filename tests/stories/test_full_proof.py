@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.stories.story import Story
 from tests.stories.timed import FAILS_AT, LARGE, RUN, SHARDS, SMALL, TICK, TimedStory
 from tollgate.core.policy import Idle
 from tollgate.core.verdicts.proof import FAILURES, MOST_PASSES, PASSES
@@ -16,6 +17,24 @@ def busy_gate(policy: str = "classic") -> TimedStory:
 
 def is_failed(gate: TimedStory) -> bool:
     return gate.change("B").state == "failed"
+
+
+def test_a_policy_that_keeps_adding_tries_cannot_starve_the_controls():
+    class Stubborn(Idle):
+        def plan(self, planner):
+            state = planner.state
+            if head := state.head and planner.extend(state.root, state.head):
+                if planner.is_proven(head):
+                    planner.reject(planner.failures(head)[0])
+                elif sum(each.live for each in state.chain_builds(head)) < 8:
+                    planner.start(head, "chain", 0, "it may yet pass")
+                    return planner.now
+            return None
+
+    gate = Story(Stubborn, workers=2, confirm_first=True)
+    gate.approve("B", effect="breaks")
+    gate.play(rounds=150)
+    gate.expect(failed="B")
 
 
 def test_copies_that_begin_together_count_once(policy):

@@ -123,6 +123,17 @@ def test_the_line_soon_goes_on_without_an_edit_that_fails_only_the_old_jobs(begi
     gate.expect(merged="AB", failed="E")
 
 
+def test_one_flake_of_its_own_jobs_does_not_keep_such_an_edit_in_the_line(begin):
+    gate = begin("scouted", jobs_file=OLD, workers=3)
+    queue_edit(gate, effect="breaks", found_by="old")
+    gate.approve("B")
+    gate.fails("E")
+    gate.play(rounds=4)
+    assert gate.world.gate.policy.line.entries[gate.ids["E"]].chance > 0.5
+    gate.play()
+    gate.expect(merged="B", failed="E")
+
+
 def test_a_new_job_that_main_would_fail_fails_the_edit_and_not_main(gate):
     gate.pushes_to_main("X", effect="breaks", found_by="new")
     queue_edit(gate)

@@ -43,13 +43,18 @@ class _File(Section, frozen=True, kw_only=True):
 
 
 def parse_jobs_file(
-    content: bytes, config: Config, path: object = None, *, is_limited: bool = True
+    content: bytes, config: Config, path: object = None, *, is_limited: bool = True, is_shared: bool = False
 ) -> JobSet:
-    """`config` is the server's. `path` names the file in a refusal, if it is a copy."""
+    """`config` is the server's. `path` names the file in a refusal, if it is a copy.
+
+    A copy is checked with no limits if they are unknown, and `is_shared` if its gate is one of several.
+    """
     path = path or config.repo.jobs_file
     try:
         jobs = _decode(content)
-        if is_limited and (excess := next(_excesses(jobs, config.job_limits), None)):
+        if is_limited and (
+            excess := next(_excesses(jobs, config.job_limits, is_shared or bool(config.tenant)), None)
+        ):
             raise ValueError(excess)
         made = config.with_jobs(tuple(_in_usual_form(job, config.job_limits) for job in jobs))
     except (ValueError, OverflowError) as error:
@@ -98,7 +103,7 @@ def _patterns_in(jobs: object) -> set[str]:
     return {str(job.get(key, "")) for job in tables for key in ("failure_pattern", "test_pattern")}
 
 
-def _excesses(jobs: tuple[Job, ...], limits: JobLimits) -> Iterator[str]:
+def _excesses(jobs: tuple[Job, ...], limits: JobLimits, is_shared: bool) -> Iterator[str]:
     shards = 0
     for number, job in enumerate(jobs):
         place, shards = f"jobs[{number}]", shards + job.shards
@@ -116,6 +121,12 @@ def _excesses(jobs: tuple[Job, ...], limits: JobLimits) -> Iterator[str]:
                     f"{place}.{key}: job {job.name} asks for {name}, and job_limits.{key.removesuffix('s')}s"
                     f" in the server's file allows {', '.join(allowed) or 'none'}"
                 )
+        # The other gates know only the server's file.
+        for name in (each for each in job.secrets if is_shared and each not in limits.secrets):
+            yield (
+                f"{place}.secrets: to keep {name} from the other gates' jobs, list it under"
+                " job_limits.secrets in the server's file"
+            )
         if not (job.asks_for_seal or limits.unsealed):
             yield (
                 f"{place}.sealed: job {job.name} asks to run unsealed, which needs"

@@ -22,18 +22,19 @@ def check_local_copy(
     file: Path, config_file: Path | None, folder: Path | None, gate_name: str | None
 ) -> list[Finding]:
     """The limits come from the server's file, or else from the running gate."""
-    limits, whose = None, NO_LIMITS
+    limits, is_shared, whose = None, False, NO_LIMITS
     if config_file:
         config = load_config(config_file).for_gate(gate_name or DEFAULT_GATE)
         if not config.repo.jobs_file:
             raise TollgateError(f"{config_file} does not set repo.jobs_file, so that gate reads no such file")
-        limits, whose = config.job_limits, f"those of {config_file}"
+        limits, is_shared, whose = config.job_limits, bool(config.tenant), f"those of {config_file}"
     elif folder or os.environ.get("TOLLGATE_URL"):
         gate = find_gate(folder).named(gate_name)
-        limits, whose = gate.run(_limits_of(gate)), "those of the running gate"
+        (limits, is_shared), whose = gate.run(_limits_of(gate)), "those of the running gate"
     config = Config(repo=Repo(url=".", jobs_file=file.name), job_limits=limits or JobLimits())
     try:
-        jobs = parse_jobs_file(_content(file), config, file, is_limited=limits is not None).jobs
+        content = _content(file)
+        jobs = parse_jobs_file(content, config, file, is_limited=limits is not None, is_shared=is_shared).jobs
     except BadJobsFile as refusal:
         return [Finding("jobs", False, str(refusal))]
     findings = [Finding("jobs", True, jobs_in_words(config.with_jobs(jobs))), Finding("limits", True, whose)]
@@ -56,11 +57,13 @@ def _idle_patterns(folder: Path, jobs: Sequence[Job]) -> list[str]:
     return idle
 
 
-async def _limits_of(gate: Gate) -> JobLimits:
+async def _limits_of(gate: Gate) -> tuple[JobLimits, bool]:
+    """And whether it is one of several."""
     async with gate.client() as client:
-        if not (told := (await client.get("/v1/status")).get("jobs_file")):
+        status = await client.get("/v1/status")
+        if not (told := status.get("jobs_file")):
             raise TollgateError("that gate has no repo.jobs_file, so it reads no such file")
-    return msgspec.convert(told, JobsFileView).limits
+    return msgspec.convert(told, JobsFileView).limits, bool(status["gate"])
 
 
 def _content(file: Path) -> bytes:

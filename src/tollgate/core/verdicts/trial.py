@@ -184,7 +184,8 @@ class Trial:
         lacks_control = bool(passes) and passes + spares > proof.times_begun(live_controls) + to_come
         # Once a control has failed, one bad spell must not fail a row of builds unseen.
         lacks_control |= lacks_build and bool(self._order.failed_alike(self._controls))
-        waiting = sum(each.state == "waiting" for each in (*self._live, *live_controls))
+        tries = () if self._has_failed_enough else self._live
+        waiting = sum(each.state == "waiting" for each in (*tries, *live_controls))
         if not (lacks_build or lacks_control) or waiting >= MOST_WAITING:
             return needs
         if (due := self._next_round_at(gap)) > self._now:
@@ -227,8 +228,16 @@ class Trial:
         running = sum(each.live for each in self._controls)
         return Needs(1, running, running + 1, self._now, next_round_at=self._now + gap / 2)
 
+    @property
+    def _has_failed_enough(self) -> bool:
+        """A policy that believes in the tree may go on adding builds, which must not put the controls off."""
+        return len(self._order.failures) >= proof.MOST_FAILURES and not proof.lacking(self._order)[0]
+
     def _next_round_at(self, gap: float) -> float:
-        builds = (*self._order.tries, *self._controls)
+        if not (
+            builds := self._controls if self._has_failed_enough else [*self._order.tries, *self._controls]
+        ):
+            return self._now
         last = max(builds, key=lambda each: each.id).planned_at
         # A clock that went back must not put it off.
         if last > self._now or not any(each.live for each in builds):

@@ -11,17 +11,22 @@ WHY = "It edits the jobs, so this takes an early look at it with main's"
 
 
 def chance_by_old_jobs(state: StateView, edit: Candidate) -> float:
-    """That it fails those, by the trees on which its own jobs have shown nothing."""
+    """That it fails those. Where its own jobs have failed too, a change ahead may be the cause."""
     old, troubled = [], set[int]()
     for build in () if edit.is_waived else state.builds_of(state.changes[edit.change or 0]):
         if build.job == edit.replaces:
             old.append(build)
-        elif build.binds:
+        elif build.binds and not _has_sound_prefix(state, state.candidates[build.candidate]):
             troubled.add(build.candidate)
     failed = [each for each in old if each.binds and not each.excused and each.candidate not in troubled]
     if not failed or any(each.state == "passed" and each.id > failed[0].id for each in old):
         return 0.0
     return 1.0 if failed[1:] else AFTER_ONE_FAILURE
+
+
+def _has_sound_prefix(state: StateView, candidate: Candidate) -> bool:
+    ahead = state.candidates.get(candidate.parent or 0)
+    return bool(ahead and (ahead is state.root or ahead.landed or state.passed(ahead)))
 
 
 def look_at_edits(round: Round, edits: set[int]) -> None:
