@@ -65,6 +65,27 @@ def test_a_test_of_main_runs_every_job(begin):
     gate.expect(merged="A")
 
 
+def test_main_is_not_called_green_until_each_job_has_passed_since_a_push_from_outside(begin):
+    gate = begin(jobs=JOBS, workers=4)
+    gate.pushes_to_main("X")
+    for name, file, health in [("A", "docs/a", "unknown"), ("B", "go/b", "unknown"), ("C", "py/c", "green")]:
+        edits(gate, name, file)
+        gate.play()
+        assert gate.world.state.shown_health == health
+
+
+def test_nor_once_the_change_that_showed_it_red_has_gone(begin):
+    gate = begin(jobs=JOBS)
+    edits(gate, "A", "py/a")
+    while gate.world.state.health != "red":
+        gate.shard_ends(run := gate.workers.runs[0], run.shards[0], "failed")
+        gate.wait(10)
+    gate.withdraw("A")
+    edits(gate, "B", "docs/b")
+    gate.play()
+    assert (gate.change("B").state, gate.world.state.shown_health) == ("merged", "unknown")
+
+
 def test_a_failed_tree_is_retried_with_the_same_jobs_after_main_has_moved(begin):
     gate = begin(jobs=JOBS)
     edits(gate, "A", "go/a")

@@ -506,6 +506,7 @@ def _land(state: State, record: r.Landed) -> None:
             if passed is not new_root:
                 passed.void = "it has landed"
                 apply_doubt.tree_passed(state, passed, state.builds[step.build])
+        apply_doubt.note_tested(state, state.builds[step.build])
         apply_doubt.main_replaced(state, sound_from=state.builds[step.build].started_index)
         state.root_id, state.main, state.main_passed = new_root.id, commit, True
         for id in step.changes:

@@ -121,6 +121,8 @@ class State(Struct, kw_only=True, dict=True):
 
     # Whether main's tree has passed.
     main_passed: bool = False
+    # With `paths`: the shards that no pass has run since main was last in doubt. They decide nothing.
+    untested_shards: tuple[int, ...] = ()
     doubt: Doubt = field(default_factory=Doubt)
     # The last early failure of a main that had passed.
     outage: Outage | None = None
@@ -229,6 +231,10 @@ class State(Struct, kw_only=True, dict=True):
         if self.doubt.is_red:
             return "red"
         return "green" if self.main_passed and not self.doubt.failing else "unknown"
+
+    @property
+    def shown_health(self) -> Health:
+        return "unknown" if self.untested_shards and self.health == "green" else self.health
 
     def pause_of(self, kind: PauseKind) -> Pause | None:
         """The oldest stored pause of that kind."""

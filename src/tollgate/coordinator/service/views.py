@@ -144,7 +144,7 @@ class Views:
             policy=self._config.queue.policy,
             branch=self._config.repo.branch,
             main=state.main or None,
-            main_health=state.health,
+            main_health=state.shown_health,
             main_failure=main_failure(self._engine.view.job_sets.main, state),
             likely_fix=fix.id if fix else None,
             builds_running=running,

@@ -73,8 +73,15 @@ def _failed(state: State, build: Build) -> None:
     doubt.failing[subject] = max(1, doubt.failing.get(subject, 0) + (not is_counted))
 
 
+def note_tested(state: State, passed: Build) -> None:
+    """Of a pass of main, or of what becomes main. Call it before that ends any doubt."""
+    was_green = state.health == "green"
+    state.untested_shards = tuple(s for s in passed.skipped if not was_green or s in state.untested_shards)
+
+
 def _passed(state: State, build: Build) -> None:
     doubt = state.doubt
+    note_tested(state, build)
     state.main_passed = True
     first = controls.first_failing(state)
     if build.subject == (first and first.id):
@@ -86,7 +93,10 @@ def _passed(state: State, build: Build) -> None:
 
 
 def change_left(state: State, change: int) -> None:
-    state.doubt.failing.pop(change, None)
+    if state.doubt.failing.pop(change, None):
+        failed = (each for each in controls.of_main(state) if each.subject == change and each.is_scoped)
+        shards = (each.failure.shard for each in failed if each.failure)
+        state.untested_shards = tuple(sorted({*state.untested_shards, *shards}))
     if not _is_grave(state):
         _recover(state, state.index)
 
