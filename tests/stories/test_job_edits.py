@@ -274,7 +274,7 @@ def test_a_waiver_lets_an_edit_mend_a_job_that_cannot_pass(begin, policy):
     gate.approve("A")
     queue_edit(gate)
     gate.play(rounds=8)
-    assert "main itself fails" in gate.paused
+    assert "main itself fails" in gate.paused and "tollgate waive" in gate.paused
     gate.waive("E")
     gate.promote("E")
     gate.play()

@@ -54,6 +54,7 @@ SET_ASIDE = "It fails once the origin takes a later change without it"
 # Every queued change repeats the reason, so it tells of no more further pauses than this.
 MOST_TOLD = 3
 RED_ON_A_CI = "main itself does not pass on the CI: repair the CI, or promote a fix or push one"
+RED_BY_A_JOB = "If the fix is an edit of the jobs, first run `tollgate waive ID --reason TEXT`"
 RED_FOR_A_CHANGE = (
     "They are the tests that change {change} selects, or all of them if it adds or deletes a file."
     " Withdrawing it also ends the pause, unless others need those tests"
@@ -63,6 +64,8 @@ RED_FOR_A_CHANGE = (
 def red_main_in_words(config: Config, change: int | None) -> str:
     """`change` is the first whose tests main fails."""
     parts = [RED_ON_A_CI if config.ci else SENTENCES["red_main"]]
+    if config.jobs_file:
+        parts.append(RED_BY_A_JOB)
     if undeclared := config.undeclared:
         parts += [sees_every_file(undeclared), own_changes(undeclared), f"Or {HOW_TO_DECLARE}"]
     elif config.selects_tests and change:
