@@ -1,6 +1,7 @@
 """A real leader holds each class to its cap, whichever way a change comes in."""
 
 import asyncio
+import contextlib
 import secrets
 from unittest import mock
 
@@ -15,7 +16,7 @@ from tollgate.api.schemas import ApprovalRequest, RetryRequest
 from tollgate.base.config import ChangeClass
 from tollgate.base.errors import ClassFull, Conflict, TollgateError
 from tollgate.coordinator.approvals import places
-from tollgate.core.classes import turns
+from tollgate.core.classes import held_since, turns
 from tollgate.runtime.tokens import Caller
 
 BOT, OTHER_BOT, ANN = (Caller(name, "admin") for name in ("bot", "other-bot", "ann"))
@@ -63,6 +64,23 @@ async def retry(site, request):
 
 async def agents(site):
     return (await site.ask(lambda service: service.status())).classes[0]
+
+
+@pytest.mark.parametrize("has_failed_before", [False, True])
+async def test_a_held_top_brings_back_no_bottom_that_fails_while_it_waits(site, has_failed_before):
+    await start(site, 1)
+    gone = await site.approve(site.host.change("gone"))
+    bottom = await approve(site, commit := site.host.change("bottom"), after=gone.id)
+    engine = site.current.leader.engine
+    marks = [held_since.mark(engine.state.next_change, engine.now())]
+    await withdraw(site, gone)
+    assert (await site.verdict(bottom.id)).reason == "parent"
+    marks.append(held_since.mark(engine.state.next_change, engine.now()))
+    await site.elect()
+
+    top = site.host.change("top", commit)
+    with contextlib.nullcontext() if has_failed_before else pytest.raises(Conflict, match="failed while"):
+        await in_turn(lambda: approve(site, top, held_since=marks[has_failed_before]))
 
 
 async def test_of_many_at_once_only_the_cap_gets_in_and_others_are_not_held(site):

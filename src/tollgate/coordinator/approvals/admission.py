@@ -13,13 +13,14 @@ from tollgate.base.errors import Conflict, Overloaded, TollgateError, Unavailabl
 from tollgate.coordinator.approvals.applicants import Applicant, Line, Moment
 from tollgate.coordinator.approvals.places import Batch, Places
 from tollgate.coordinator.approvals.signatures import SignatureRule
+from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.appeals.returns import in_place_of, require_returnable, return_key
-from tollgate.core.classes.held_since import was_withdrawn_after
+from tollgate.core.classes.held_since import left_after
 from tollgate.core.classes.membership import never_held
 from tollgate.core.limits import MOST_KEYS
 from tollgate.core.model import Approval, Change, Membership
@@ -58,8 +59,9 @@ class Admission:
         lander: Lander,
         signatures: SignatureRule,
         places: Places,
+        history: HistoryQueries,
     ) -> None:
-        self.places = places
+        self.places, self._history = places, history
         self._engine, self._state = engine, engine.state
         self._archive, self._mirror, self._assembler = archive, mirror, assembler
         self._pins, self._lander, self._signatures = pins, lander, signatures
@@ -371,13 +373,27 @@ class Admission:
         for number, commits in enumerate(brought):
             ids = {withdrawals[commit] for commit in commits if commit in withdrawals}
             unnamed, since = ids.difference(_named_by(batch[number])), batch[number].request.held_since
-            changes = await self._archive.changes(sorted(unnamed)) if since and unnamed else ()
-            if later := [each.id for each in changes if since and was_withdrawn_after(since, each)]:
-                why = f"change {later[-1]} was withdrawn while this waited its turn, and would come back"
-                refused[number] = Conflict(f"{why}: approve it anew if that commit is to land")
+            if since and (refusal := await self._left_meanwhile(batch[number], since, commits, unnamed)):
+                refused[number] = refusal
             elif unnamed and batch[number].is_undated:
                 refused[number] = Undated(f"it would bring back change {max(unnamed)}, which was withdrawn")
         return refused
+
+    async def _left_meanwhile(
+        self, held: Applicant, since: str, commits: Sequence[str], withdrawn: Set[int]
+    ) -> TollgateError | None:
+        """Had it not been held, it would have failed with any change beneath it that has left the queue."""
+        try:
+            # A retry names the changes beneath it, and has been compared with the history already.
+            ended = await self._history.last_endings_of(commits) if commits and held.within is None else ()
+        except Unavailable as error:
+            return error
+        for change in await self._archive.changes(sorted({*withdrawn, *ended} - {*_named_by(held)})):
+            if left_after(since, change):
+                how = "was withdrawn" if change.is_taken_back else "failed"
+                why = f"change {change.id} {how} while this waited its turn, and would come back"
+                return Conflict(f"{why}: approve it anew if that commit is to land")
+        return None
 
     async def _note_withdrawals(self, batch: list[Applicant]) -> None:
         """Returns with none missed: a change that has not been looked at is still queued."""

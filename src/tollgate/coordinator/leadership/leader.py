@@ -173,13 +173,22 @@ class Leader:
         signatures = SignatureRule(mirror, origin.host, self._assembler.require_main)
         self.places = Places(config.classes, engine, archive, mirror, self._assembler)
         context.metrics.by_class.is_on = bool(config.classes)
+        self._indexer = Indexer(config, context.folder, store, state)
+        self._history = HistoryQueries(self._indexer)
         self._admission = Admission(
-            engine, archive, mirror, self._assembler, pins, self._lander, signatures, self.places
+            engine,
+            archive,
+            mirror,
+            self._assembler,
+            pins,
+            self._lander,
+            signatures,
+            self.places,
+            self._history,
         )
         self._webhooks = Sender(config, context.tokens, feed, identity.name_at)
         self._snapshots = Snapshots(store, term, engine, archive, config.retention, self._webhooks.trimmable)
         self.mover = Mover(store, term, state, context.moved, config.retention.changes)
-        self._indexer = Indexer(config, context.folder, store, state)
         self._standbys = Standbys(config, context.session, term.name)
         self._metrics, self._mirror = context.metrics, mirror
         self.condition = Condition(
@@ -260,7 +269,7 @@ class Leader:
             self._webhooks.views,
             self.class_views,
         )
-        history = HistoryQueries(self._indexer)
+        history = self._history
         queries = Queries(config, engine, guard, views, archive, history, pool)
         owners = Owners(context.mirror, archive, history)
         commands = Commands(

@@ -81,12 +81,13 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
 
 
 def _not_excused(change: Change, build: Build) -> list[str]:
-    edited = (each.test for each in build.withheld if each.change == change.id)
-    return [
-        f"{test} is quarantined, but this change edits its file, or one that may define it. So it must pass."
-        for test in edited
-        if not build.named_at or any(name.startswith(test) for name in build.named_at)
-    ][:1]
+    for each in sorted(build.withheld, key=lambda each: each.change != change.id):
+        is_own = each.change == change.id
+        if any(name.startswith(each.test) for name in build.named_at) or (is_own and not build.named_at):
+            editor = "this change" if is_own else f"change {each.change}, which was ahead of it,"
+            why = f"{editor} edits its file, or one that may define it" if each.change else "its file is gone"
+            return [f"{each.test} is quarantined, but {why}. So it must pass."]
+    return []
 
 
 def _failed_parents(state: State, change: Change) -> list[int]:
