@@ -52,13 +52,18 @@ Format 6 was refused at first, as another gate's. Its fence says where the gate 
 | [A bounded store](bounded-store.md) | The row `moved`, and the origin's ref `@archive`, whose segments carry the format. A row that the store lacks may be there. The row `drains-serial` is shared by all gates, and is in no backup. |
 | [Admission](admission.md) | Version 3 of a pin's tag, which is compact for deep stacks |
 | [Promotions](three-kinds-of-job.md#a-promotion-keeps-the-base) | `Change.kept_base` |
+| [Jobs from main](jobs-from-main.md) | The records `jobs_defined`, `jobs_forgotten` and `waived`. `jobs_file`, `job_rules` and `jobs` of `Configured`, `jobs` and `is_waived` of `Assembled`, `Conflicted.breaks_jobs_file`, and a build's `beside`. `State.job_sets` and `waivers`, `Change.waiver`, `Appeal.control_job`, the purpose `other_jobs`, and the reason and pause `jobs_file`. |
+| [Paths](jobs-by-paths.md) | The records `scoped` and `paths_declared`. `skipped` of a build and of an appeal, `Change.advice`, `PassesOwed.shards`, `Trend.shard_seconds` and `State.untested_shards`. |
+| [Side builds](side-builds.md) | Eight records whose names begin with `side_`, `State.sides` and `State.secret_names`. How many ended ones are kept is part of the format. |
+| [Quarantine](quarantine.md) | The records `quarantined`, `unquarantined` and `tests_withheld`. `State.quarantine`, a build's and an appeal's version of the list, a shard's quarantined passes and failures, and the list among the origin's orders. |
+| [Classes](classes.md) | `Approval.member`, which is in pins and endings too |
 | Reports and sign-in | `State.past_pauses`, and the rows of refresh tokens, which all gates share and no backup has |
 
 Three texts have a meaning when they are read back, so rewording one needs a migration: the pause and the reason of builds in [outside losses](outside-losses.md), and the note of a withdrawal for a pending check.
 
 ## What went
 
-These are ignored when read: every field of debts, versions, traits and slow bases, the rows `owed/` and `barred-ids`, `first_origins` in the identity, `Home.machine`, and `lifting` in a pull request's row.
+These are ignored when read: every field of debts, versions, traits and slow bases, the rows `owed/` and `barred-ids`, `first_origins` in the identity, `Home.machine`, `MainMoved.forced`, and `lifting` in a pull request's row.
 An old log may replay to another doubt about main, since a red main now takes two failed rounds. The next test of main settles it.
 
 Changes that ended before format 7 have no row of passes or withdrawals. So their retries inherit no failures, and an undated request may bring them back.

@@ -83,7 +83,7 @@ A wrong guess on the way: that smaller packets or buffers would keep pasta's soc
 
 ## What it costs
 
-All figures are from four cores of a machine with 32, which other test runs kept at a load of 25 to 160. Plain runs alone varied by up to three times, so they show no cost beyond that noise, and can't show one of 5%. They have not been repeated on a quiet machine.
+All figures are from four cores of a machine with 32, which other test runs kept at a load of 25 to 160. Plain runs alone varied by up to three times, so they show no cost beyond that noise, and can't show one of 5%. They were [repeated on a quiet machine](#on-a-quiet-machine).
 
 Each ratio is the median of three runs under the gate, over that of three in a plain clone, in turns. The job timed itself, so its start is left out. The targets were 1.05 for the suites and 1.25 for the rest. Where there are two figures, the first missed, and was measured once more at a lower load. The last column is from an outside study.
 
@@ -111,5 +111,25 @@ Each ratio is the median of three runs under the gate, over that of three in a p
 | A short connection to the outside | 0.5 to 3.2 ms | 2.6 to 7.4 ms |
 
 At a load of 32, an empty sealed job took 189 to 272 ms. That has not been profiled. It makes about 60 mounts.
+
+### On a quiet machine
+
+These are of commit 47b17c51, on a machine of 32 cores that ran only these ten jobs, each on three cores. Each figure is again a median of three runs under the gate over a median of three in a clone. The worse ones are noise of about 10%, since some are as far below 1.
+
+| job | root: three measurements | median |
+| --- | --- | --- |
+| click, pytest | 1.03, 0.91, 1.00 | 1.00 |
+| Four packages of Go's library | 0.94, **1.12**, 1.01 | 1.01 |
+| semver, `cargo test` | 1.00, 0.97, 1.05 | 1.00 |
+| qs, tape | 1.04, 0.99, 0.93 | 0.99 |
+| Commons CLI, `javac` and JUnit | 0.87, 0.92, 0.99 | 0.92 |
+| zlib, `configure` and `make test` | 0.98, 1.00, 0.91 | 0.98 |
+| 3,000 forks | 1.05, 1.05, 1.07 | 1.05 |
+| 10,000 threads | 1.04, 1.03, 1.06 | 1.04 |
+| 3,000 servers, each with a client | 1.13, 1.03, 0.97 | 1.03 |
+| 20,000 files | 0.94, 0.94, 0.98 | 0.94 |
+
+Eight workers ran eight jobs at once in all 24 trials, the fixed port included, and lost no build.
+I ran the same as an ordinary account, but its jobs ran one at a time, so they were not sealed. The likely cause is that only root may open `/dev/net/tun` on these machines. Those figures say nothing of sealing, and are left out.
 
 Eight workers then had twelve changes whose job slept, wrote in its home, held a fixed port, or ran Go, Cargo, npm or pytest. Under both accounts every change landed, and no build was lost. The script saw eight jobs at once in 11 of those 16 runs, and seven in the other five. It leaves cancelled jobs out, and each of the five had one. Under 0.6.0, most of those jobs ran one at a time.

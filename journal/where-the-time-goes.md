@@ -96,7 +96,7 @@ A new leader was elected 2.1 s after the last one's last record. It planned its 
 | 118 to 162 | A suspect with ten named failures. The outage failed one of its controls, which went unexcused, and so vetoed the short rule. | [Excuses reach further back](outages.md). The simulator's outage struck every machine at one instant, which had hidden this. |
 | 162 to 187 | A hang that lost four of its ten builds with their machines, and so needed a second hour | More spares for a hang |
 
-Meanwhile the queue grew to 10,000. I did not trace the longest later stall, from minute 188 to 225, which ended with a landing. **The day has not been played again on machines since those three changes.**
+Meanwhile the queue grew to 10,000. I did not trace the longest later stall, from minute 188 to 225, which ended with a landing. The day was [played again](#the-largest-day-again) after those three changes.
 
 ### The ordinary day again
 
@@ -122,11 +122,63 @@ The machinery's delays are as before: 0.9 s for the median acknowledgement and 2
 
 ## The largest day again
 
-The third question for separate machines is whether the three changes above end the stalls of `target`, and what then separates the machines' day from the simulator's. It takes the same layout as before, and a new seed.
+The third question for separate machines is whether the three changes above end the stalls of `target`, and what then separates the machines' day from the simulator's. It takes the same layout as before, with a core less for each host of cells, and a new seed.
+
+This is `target` at commit 47b17c51, seed 38001, at 7 times its speed. I stopped it at minute 309, with 175 of its 13,000 changes still queued, so the figures leave those out. They had then waited about two hours. The audit found every promise kept, without the workers' logs.
+Of 443 early verdicts, 105 had been upheld, and none overturned. From minute 170 to 190 I read the record through the API, which was extra work for the coordinators.
+
+**The p99 wait was 151 minutes, against a limit of 101, or 1.50 times.** The median was 124 against 72. The simulator gives 119 and 101, so the real p99 is 1.27 times its own. The other seed had given 1.66 and 1.32.
+
+| Minutes | Half | 90% | 99% | The last | Mean | Mean of the slowest 1% | The simulator's mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **Until a build of the deciding tree is planned** | **77.7** | **93.4** | **105.5** | **108.1** | **78.5** | **105.7** | 48.7 |
+| Until that starts | 0.1 | 1.1 | 3.5 | 3.6 | 0.4 | 0.1 | 0.0 |
+| Until the deciding build starts | 0.0 | 0.0 | 5.6 | 22.3 | 0.2 | 0.0 | 0.1 |
+| The deciding build | 37.4 | 38.5 | 38.8 | 58.4 | 35.6 | 36.8 | 35.4 |
+| Behind a change that merges | 0.8 | 1.6 | 27.2 | 40.3 | 1.4 | 1.7 | 0.6 |
+| Behind a change that fails | 6.7 | 21.3 | 41.8 | 58.0 | 8.8 | 7.6 | 12.2 |
+| The whole wait | 124.0 | 141.7 | 151.4 | 152.3 | 124.9 | 151.9 | 97.0 |
+| The limit | 72.2 | 87.9 | 100.7 | 102.6 | 74.3 | | |
+
+| The machinery, in real seconds | Half | 90% | 99% | The last |
+| --- | --- | --- | --- | --- |
+| An acknowledgement | 1.0 | 2.2 | 3.7 | 7.2 |
+| A build's plan to its merge | 0.0 | 0.8 | 6.8 | 35.9 |
+| Its merge to its start, with any wait for workers | 0.4 | 3.8 | 21.5 | 44.6 |
+| A push | 0.8 | 1.8 | 3.0 | 4.6 |
+
+| Hosts, until 90% of the changes had ended | Computing | Network | Disk | Stolen | Idle | MiB/s sent | Busiest role, cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The coordinators', 6 cores each | 15 to 28% | 1% | 0% | 3 to 7% | 63 to 81% | 0.9 to 3.3 | The second leader, 0.97, of which its own process 0.49 |
+| Four cells', 2 cores each | 21 to 32% | 2% | 0% | 1 to 5% | 62 to 76% | 3.8 to 5.6 | A cell, 0.17 |
+| Ten workers', 2 cores each | 20 to 24% | 1% | 0% | 1 to 16% | 60 to 79% | 0.1 | A machine, 0.06 |
+
+Of the workers' busy time, 33% went to scouts, 18% to controls, 17% each to chain builds that passed and that failed, and 12% to those that were cancelled. A new leader was elected 2.2 s after the last one's last record, and started its first build 5.6 s later.
+
+**Why the last were last: the whole chain was built again.** None of the three earlier causes stood behind the two long stalls.
+
+| Minutes | What happened |
+| --- | --- |
+| 95 to 129 | Change 515 was withdrawn at minute 94, when only one suspect was left ahead of it. Every tree behind it held it, so all had to run again. |
+| 197 to 225 | The policy had twice expected change 6276 to fail, and had cancelled the builds that held it. It then changed its mind, and also about change 6284. |
+
+The first shows how a delay feeds itself. The longer changes stay, the more of them are withdrawn after they have been built on, and each of those costs all behind it a run. In a full pool that run is not won back.
+The full pool also put off the later proofs: 2,363 of their 4,698 builds were cancelled. A pending verdict could so stay pending for over three hours.
+
+**A wrong guess: that the machinery's delays, made seven times as long by the day's speed, explain the gap.** I played the same seed in the simulator with delays.
+
+| Delays, in the day's seconds: checkout, push, read, failover | Median | p99 |
+| --- | --- | --- |
+| 0, 0, 0, 3 | 101 | 119 |
+| 1, 0, 0, 3 | 102 | 120 |
+| 4, 6, 2, 30, and 0.02 for each merge | 100 | 121 |
+| 7, 10, 2, 60, and 0.02 for each merge | 104 | 127 |
+
+So they explain at most 8 of the 32 minutes. I have not found what explains the rest, and two plays can't tell a cause from bad luck.
 
 ## What stands in the way
 
 - **On an ordinary day, finding the line.** A change waits 20 minutes on average before its deciding tree is known, where the floor waits about 14. The rest is the run itself.
 - **Any doubt costs a full proof,** which takes three runs. One flaked control is enough if the job [names no tests](nameless-failures.md), and one such suspect can set a day's p99.
 - **On the largest day, lost machines and a full pool.** See [large days](large-days.md#what-stands-in-the-way).
-- **The simulator is kinder than machines are,** by 16% and 32% of the p99 on these two days. Each is one play, and one veto moves a day that much, so I can't say how much of that is chance.
+- **The simulator is kinder than machines are,** by 16%, 32% and 27% of the p99 on these three days. Each is one play, and one veto moves a day that much, so I can't say how much of that is chance.
