@@ -12,7 +12,6 @@ from tests.stories import timed
 from tests.stories.timed import HUNG_AT, RUN, TimedStory
 from tollgate.core.policy import Idle
 from tollgate.core.verdicts import controls, short_starts
-from tollgate.core.verdicts.forecast import Lengths
 from tollgate.core.verdicts.short import FAILURES, holds_up_a_pass
 
 
@@ -125,38 +124,13 @@ def test_controls_go_on_starting_after_one_has_flaked():
     assert flaked
 
 
-def blind_suspect(monkeypatch):
-    """Its job gives only an exit status, at the end of a run, as it has for earlier suspects."""
+def test_rounds_go_on_after_a_veto_so_that_a_second_flake_costs_no_further_run(monkeypatch):
     monkeypatch.setattr(timed, "FAILS_AT", 96)
     monkeypatch.setattr(timed, "SERVICE_AT", 96)
-    monkeypatch.setattr(Lengths, "are_blind", True)
-    return suspected(copies=1, named=False)
-
-
-def test_a_blind_suspect_gets_later_builds_in_place_of_controls_that_would_end_too_late(monkeypatch):
-    gate = blind_suspect(monkeypatch)
-    gate.goes_on(0.9 * RUN)
-    assert len(controls.of(gate.world.state, gate.tree("AB"))) == 3
-    first, *_, last = gate.builds("ZAB")
-    assert last.planned_at - first.planned_at > 0.6 * RUN
-
-
-@pytest.mark.parametrize(("covers", "is_delayed"), [(2, False), (0, True)])
-def test_a_flake_of_the_control_after_its_first_failure_costs_no_fourth_run(monkeypatch, covers, is_delayed):
-    monkeypatch.setattr(short_starts, "COVERS", covers)
-    gate = blind_suspect(monkeypatch)
-    first_failure_at = gate.world.now + 96
-    flaked = flakes_once(gate, lambda build: build.planned_at >= first_failure_at)
-    gate.until(lambda: flaked)
-    gate.until(lambda: gate.planner.is_proven(gate.tree("AB")), runs=4)
-    assert (gate.age > 3.5 * RUN) == is_delayed
-
-
-def test_a_job_counts_as_blind_only_while_nearly_all_of_its_suspects_were():
-    lengths = Lengths()
-    for change in range(3):
-        lengths.note(change, 0.95, has_sign=False)
-    assert lengths.are_blind
-    lengths.note(3, 0.95, has_sign=True)
-    lengths.note(4, 0.2, has_sign=False)
-    assert not lengths.are_blind
+    gate = suspected(copies=1, named=False)
+    began = gate.world.now
+    last = flakes_once(gate, lambda build: build.planned_at >= began + 1.3 * RUN)
+    is_the_second, first = gate.is_down, controls.of(gate.world.state, gate.tree("AB"))[0]
+    gate.is_down = lambda build: build is first or is_the_second(build)
+    gate.until(lambda: gate.planner.is_proven(gate.tree("AB")), runs=5)
+    assert last and gate.age <= 3.2 * RUN

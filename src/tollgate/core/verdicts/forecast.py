@@ -26,7 +26,6 @@ DELAYS = (0.0, 0.04, 0.1, 0.2, 0.35, 0.6)
 # Before the pass.
 LATER_STARTS = (0.0, 0.1, 0.2, 0.3, 0.45)
 REMEMBERED = 24
-FEWEST_BLIND, BLIND_SHARE = 2, 0.7
 
 
 class Case(NamedTuple):
@@ -40,23 +39,16 @@ class Lengths:
     """How long the builds of the latest suspects took to fail. A new leader learns that again."""
 
     def __init__(self) -> None:
-        # Each with whether it named a test or fell silent.
-        self._by_change: dict[int, tuple[float, bool]] = {}
+        self._by_change: dict[int, float] = {}
 
-    def note(self, change: int, length: float, *, has_sign: bool) -> None:
-        self._by_change[change] = length, has_sign
+    def note(self, change: int, length: float) -> None:
+        self._by_change[change] = length
         if len(self._by_change) > REMEMBERED:
             del self._by_change[min(self._by_change)]
 
-    @property
-    def are_blind(self) -> bool:
-        """Whether nearly all gave only an exit status, at the end of a run."""
-        blind = sum(length >= GOES_ON_FOR and not has_sign for length, has_sign in self._by_change.values())
-        return blind >= max(FEWEST_BLIND, BLIND_SHARE * len(self._by_change))
-
     def cases(self, least: float) -> list[Case]:
         """For a suspect of which no build has ended, and whose builds take at least so long."""
-        steps = Counter(round(each / STEP) for each, _ in self._by_change.values())
+        steps = Counter(round(each / STEP) for each in self._by_change.values())
         steps.update(LENGTHS)
         likely = (step for step in steps if step * STEP * BLUR[-1] >= least)
         return [Case(steps[step], [step * STEP * blur for blur in BLUR]) for step in likely]

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from tollgate.core.model import Build, Change
 from tollgate.core.state import State
 from tollgate.core.verdicts.forecast import GOES_ON_FOR, Case, Lengths, seen_case, time_saved
-from tollgate.core.verdicts.order import Order, begins_after
+from tollgate.core.verdicts.order import Order
 from tollgate.core.verdicts.short import CONTROLS, FAILURES, OVERDUE, SPREAD
 from tollgate.core.verdicts.trial import uneven
 
@@ -31,8 +31,6 @@ MOST_REPLACED = 3
 CONTROL_GAP, LONGEST = 0.2, 1.6
 # More builds start, so far apart, if each is expected to bring the late failure forward by so much.
 LATE_GAP, WORTH_A_BUILD = 0.04, 0.015
-# Where any flake of a control is a veto, so many controls begin soon after the first failure, so far apart.
-COVERS, COVER_GAP = 2, 0.05
 LEAST_RUN_SECONDS = 1.0
 
 
@@ -60,16 +58,8 @@ class ShortStarts:
         self._tries = sorted((*self._failures, *self._live), key=lambda each: each.id)
         may_pass = self._counted([each for each in order.controls if each.may_pass], are_controls=True)
         self._hopeful = sorted((*self._passed, *may_pass), key=lambda each: each.id)
-        has_sign = any(each.symptoms for each in self._tries)
         if len(self._failures) >= FAILURES // 2:
-            length = statistics.median(each.seconds for each in self._failures) / self._run
-            lengths.note(change.id, length, has_sign=has_sign or any(b.named_at for b in self._failures))
-        # It is expected to show nothing until its builds end, at about the time of its verdict.
-        self._is_blind = (
-            lengths.are_blind
-            and not has_sign
-            and all(not each.named_at and each.seconds >= GOES_ON_FOR * self._run for each in self._failures)
-        )
+            lengths.note(change.id, statistics.median(each.seconds for each in self._failures) / self._run)
 
     def _counted(self, live: list[Build], *, are_controls: bool = False) -> list[Build]:
         """All but the first few that will hardly serve. If there are more, so might their replacements."""
@@ -89,9 +79,6 @@ class ShortStarts:
             return Starts(max(0, PAIR - len(self._tries)), 1, now + GAP * self._run)
         lacking = self._lacking()
         build_at = self._after(self._tries, GAP) if lacking else self._late_build_at()
-        if self._is_blind and not self._failures and self._age(self._hopeful[0]) < 1:
-            # A later control could not end before the verdict is due, so a later build takes its place.
-            build_at = min(build_at, self._after(self._tries, CONTROL_GAP))
         control_at = self._next_control_at()
         wakes = [at if at > now else now + GAP * self._run for at in (build_at, control_at)]
         running = (each for each in (*self._live, *self._hopeful) if each.live and self._is_on_time(each))
@@ -127,22 +114,13 @@ class ShortStarts:
         return max(0, FAILURES + spares - len(self._tries))
 
     def _next_control_at(self) -> float:
-        if self._lacks_cover():
-            return self._after(self._hopeful, COVER_GAP)
         if len(self._passed) >= CONTROLS:
             return math.inf
         if len(self._hopeful) < self._first_controls:
             return self._after(self._hopeful, GAP)
-        if self._is_blind or self._age(self._hopeful[0]) > LONGEST:
+        if self._age(self._hopeful[0]) > LONGEST:
             return math.inf
         return self._after(self._hopeful, uneven(CONTROL_GAP, len(self._hopeful)))
-
-    def _lacks_cover(self) -> bool:
-        """If the one control between two failures flaked, the full proof would take a fourth run."""
-        if not (self._is_blind and self._failures):
-            return False
-        first = min(self._failures, key=lambda each: each.ended_index)
-        return sum(begins_after(each, first) for each in self._hopeful) < COVERS
 
     @property
     def _left(self) -> float:
