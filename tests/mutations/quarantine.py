@@ -8,6 +8,7 @@ WORKER, AUDIT = "tests/worker/test_quarantine.py", "tests/audit/test_checks.py"
 LISTED = {
     ("core/quarantine/lists.py", STORIES): [
         ("a proof has today's list", "return build.quarantine == version and is_alike", "return is_alike"),
+        ("a proof of a quarantined test ends", " if stands[version])]", ")]"),
         (
             "a proof keeps what it withheld",
             "withheld=withheld) if withheld else",

@@ -58,13 +58,26 @@ def test_an_order_voids_no_build_and_each_has_the_list_of_its_planning(gate):
 
 
 @pytest.mark.parametrize("after_runs", [0.1, 0.5, 0.9])
-def test_a_proof_begins_again_when_the_list_changes(gate, after_runs):
+def test_a_proof_has_one_list_though_that_changes_meanwhile(gate, after_runs):
     a_break_is_queued(gate)
     gate.until_on_trial("B")
     gate.goes_on(after_runs * RUN)
     quarantine(gate, "another")
     gate.until(lambda: gate.change("B").state == "failed")
-    assert {given(gate, each) for each in cited(gate, gate.verdict("B"))} == {("another",)}
+    assert len({given(gate, each) for each in cited(gate, gate.verdict("B"))}) == 1
+
+
+@pytest.mark.parametrize(("test", "ending"), [("another", "failed"), ("B", "merged")])
+def test_a_finished_proof_stands_unless_its_test_is_quarantined_before_the_verdict(gate, test, ending):
+    pause = gate.pause()
+    a_break_is_queued(gate)
+    state = gate.world.state
+    gate.until(lambda: gate.planner.is_proven(gate.tree("AB")))
+    quarantine(gate, test)
+    gate.resume(pause)
+    assert (gate.change("B").state == "failed") == (ending == "failed")
+    gate.until(lambda: gate.ids["B"] not in state.queue, runs=60)
+    assert gate.change("B").state == ending
 
 
 def test_failures_from_before_a_quarantine_convict_nobody_beside_controls_that_excuse_the_test(gate):

@@ -21,6 +21,7 @@ from tollgate.core.model import (
     ShardResult,
     Step,
 )
+from tollgate.core.quarantine.lists import lists_for_a_proof
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, outages, proof, short, steps_first
 from tollgate.core.verdicts import lost_builds as losses
@@ -286,9 +287,16 @@ def verdict(state: State, head: Candidate, bar: Bar, test: str | None = None) ->
         is_confirmed = all(losses.is_confirmed(state, build, bar.machines) for build in aborted)
         return Verdict(aborted[0]) if is_confirmed and state.health == "green" else None
     failed.sort(key=lambda each: (each.failure and each.failure.test) != test)
-    if found := proof.find(order := Order.of(state, head), failed):
+    for version in lists_for_a_proof(state, head):
+        if found := _on_tests(Order.of(state, head, version), head, failed, bar):
+            return found
+    return None
+
+
+def _on_tests(order: Order, head: Candidate, failed: Sequence[Build], bar: Bar) -> Verdict | None:
+    if found := proof.find(order, failed):
         return Verdict(found.deciding, found)
-    if not (order.failures and may_fail_early(state, head, bar)):
+    if not (order.failures and may_fail_early(order.state, head, bar)):
         return None
     if bar.capacity >= LARGE_FROM:
         return _by_short_rule(order, head, failed, bar.now)

@@ -21,10 +21,27 @@ from tollgate.core.state import State
 from tollgate.core.verdicts import controls
 
 
-def of_one_list(state: State, suspect: Candidate, builds: Iterable[Build]) -> list[Build]:
-    """Those of its builds, or of its controls, that its proof can count."""
-    version = state.quarantine.version
-    withheld, change = _withheld_in_proof(state, suspect) if version else (), suspect.change or 0
+def lists_for_a_proof(state: State, suspect: Candidate) -> list[str]:
+    """Today's version, and each earlier one whose builds may still fail the change among themselves.
+
+    Any would make a sound proof. But an admin may have quarantined the very test that it failed.
+    """
+    quarantine, own = state.quarantine, state.chain_builds(suspect)
+    earlier = [each for each in own if each.quarantine != quarantine.version and each.failure]
+    if not earlier or any(each.state == "passed" for each in own):
+        return [quarantine.version]
+    stands: dict[str, bool] = {}
+    for build in earlier:
+        then = quarantine.listings.get(build.quarantine, {})
+        added = tuple(test for test, order in quarantine.tests.items() if then.get(test) != order.files)
+        fails_today = not added or any(not test.startswith(added) for test in build.named_at)
+        stands[build.quarantine] = fails_today and stands.get(build.quarantine, True)
+    return [quarantine.version, *(version for version in reversed(stands) if stands[version])]
+
+
+def of_one_list(state: State, suspect: Candidate, builds: Iterable[Build], version: str) -> list[Build]:
+    """Those of its builds, or of its controls, that a proof with that list can count."""
+    withheld, change = _withheld_in_proof(state, suspect, version) if version else (), suspect.change or 0
 
     def has_it(build: Build) -> bool:
         is_alike = not version or build.state == "waiting" or _withholds(build, withheld, change)
@@ -44,22 +61,22 @@ def _is_control(build: Build) -> bool:
 
 def as_in_its_proof(state: State, planned: r.Planned) -> r.Planned:
     """A chain build or a control withholds all that its suspect's last build did."""
-    candidate = state.candidates[planned.candidate]
+    candidate, version = state.candidates[planned.candidate], state.quarantine.version
     if planned.kind == "chain":
-        withheld = _withheld_in_proof(state, candidate)
+        withheld = _withheld_in_proof(state, candidate, version)
     elif planned.purpose == "control" and (suspect := state.child(candidate, planned.subject or 0)):
-        withheld = _without(planned.subject, _withheld_in_proof(state, suspect))
+        withheld = _without(planned.subject, _withheld_in_proof(state, suspect, version))
     else:
         return planned
     return replace(planned, withheld=withheld) if withheld else planned
 
 
-def _withheld_in_proof(state: State, suspect: Candidate) -> tuple[Withheld, ...]:
+def _withheld_in_proof(state: State, suspect: Candidate, version: str) -> tuple[Withheld, ...]:
     """An edit ahead goes on counting after it has landed, or that landing would begin the proof again.
 
     That ends if the controls mostly fail, since a quarantined test must not turn main red.
     """
-    version, own = state.quarantine.version, reversed(state.chain_builds(suspect))
+    own = reversed(state.chain_builds(suspect))
     known = (each for each in own if each.quarantine == version and (each.started_index or each.withheld))
     withheld = next((each.withheld for each in known), ())
     if landed := {each.test for each in withheld if not still_holds(state, each)}:

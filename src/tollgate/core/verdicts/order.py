@@ -48,10 +48,12 @@ class Order:
         self.follows_verdict = follows_verdict
 
     @staticmethod
-    def of(state: State, suspect: Candidate) -> "Order":
+    def of(state: State, suspect: Candidate, version: str | None = None) -> "Order":
+        """Of the builds with one list of quarantined tests, by default today's."""
+        version = state.quarantine.version if version is None else version
         own = [each for each in state.builds_of(suspect) if each.kind != "main"]
-        without = of_one_list(state, suspect, controls.of(state, suspect))
-        tries = of_one_list(state, suspect, state.chain_builds(suspect))
+        without = of_one_list(state, suspect, controls.of(state, suspect), version)
+        tries = of_one_list(state, suspect, state.chain_builds(suspect), version)
         return Order(state, tries, without, own)
 
     def failed_alike(self, controls: Iterable[Build]) -> list[Build]:
