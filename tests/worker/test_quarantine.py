@@ -64,6 +64,7 @@ async def test_any_job_finds_the_names_in_a_file_and_may_tell_how_they_fared(tmp
     command = (
         """test -f "$TOLLGATE_QUARANTINE" && sed '1s/^/[tollgate] PASSED /; 2s/^/[tollgate] EXCUSED /' """
     )
+    (tmp_path / "worker/checkout/.git").mkdir(parents=True)
     verdict, output, _ = await run(tmp_path, f'{command} "$TOLLGATE_QUARANTINE"', {}, *names)
     assert verdict == (Verdict(True, None, (), (0,), (1,)) if names else Verdict(True)), output
 

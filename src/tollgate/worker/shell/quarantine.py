@@ -4,6 +4,7 @@ The job's exit status still decides. Pytest's plugin excuses them by itself, and
 recipes for other tools.
 """
 
+import os
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -18,6 +19,9 @@ EXCUSED_LINE = "[tollgate] EXCUSED "
 
 def write_list(given: Assignment, checkout: Path, seen_at: Path) -> dict[str, str]:
     """The file is there even if it is empty. Returns the job's variable."""
+    if not given.quarantined and not (checkout / FILE).parent.is_dir():
+        # An empty `.git` would look to Go like a broken repository.
+        return {VARIABLE: os.devnull}
     (checkout / FILE).parent.mkdir(exist_ok=True)
     (checkout / FILE).write_bytes("".join(f"{test}\n" for test in given.quarantined).encode())
     if given.quarantined_files:
