@@ -136,9 +136,9 @@ def test_what_happens_during_the_recall_is_heard_once():
         policy.observe(record)
     list(policy._read(policy._round.job))
     running = {id for id, row in evidence.rows.items() if any(map(math.isnan, evidence.reach[row]))}
-    assert running >= {
-        each.id for each in play.chain_builds(live=True) if each.started_at and not each.is_kept
-    }
+    # Only the new leader's copy of a build says whether a verdict has kept it.
+    live = (play.state.builds[each.id] for each in play.chain_builds(live=True))
+    assert running >= {each.id for each in live if each.started_at and not each.is_kept}
     assert not [id for id in running if (evidence.build(id).ended_at or math.inf) < play.sim.now]
     failures = [(each.build.id, each.key) for alike in evidence.by_sign.values() for each in alike]
     assert len(failures) == len(set(failures)) > 20

@@ -420,7 +420,11 @@ class Simulation:
 
     def _drain(self) -> None:
         world, last_progress = self.world, self.world.time
-        for _ in range(CALM_ROUNDS):
+        for rounds in range(2 * CALM_ROUNDS):
+            # Rebuilds of a confirmed hang each take a whole limit. Nothing else gets the second half.
+            has_other_work = any(each.purpose != "rebuild" for each in world.state.live())
+            if rounds >= CALM_ROUNDS and (world.state.queue or world.referee.pending.open or has_other_work):
+                break
             index = len(world.log)
             self._act_as_admin()
             for event in (self._merge, self._place, self._finish_runs, self._serve_origin):
