@@ -135,14 +135,10 @@ class CommitsForForge:
 
     async def _inspect(self, commit: str, main: Main) -> Inspected | None:
         """Nobody may have approved it yet, so it gets an approval's checks. None if main has it."""
-        (found,) = await self._mirror.inspect([commit], main)
-        if isinstance(found, Conflict):
+        try:
+            return await self._mirror.require_approvable(commit, main)
+        except Conflict:
             return None
-        if isinstance(found, TollgateError):
-            raise found
-        if found.survey.paths is None:
-            await self._mirror.surveyor.whole(found.base, commit)
-        return found
 
     async def _merged_tree(self, commit: str, main: Main) -> str | None:
         merged = await self._merger.merge(self._merger.start_from(main.history), commit, main.history)

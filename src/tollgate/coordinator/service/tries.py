@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tollgate.api.tries import TryPage, TryRequest, TryView
 from tollgate.base.config import Config
-from tollgate.base.errors import Conflict, NotFound, TollgateError, TooMany
+from tollgate.base.errors import Conflict, NotFound, TooMany
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.status.sides import try_view
 from tollgate.coordinator.storage.engine import Engine
@@ -68,11 +68,7 @@ class Tries:
 
     async def _inspect(self, commit: str) -> str:
         """It gets the checks of an approval's commit. Returns its subject."""
-        (found,) = await self._mirror.inspect([commit], self._main())
-        if isinstance(found, TollgateError):
-            raise found
-        if found.survey.paths is None:
-            await self._mirror.surveyor.whole(found.base, commit)
+        found = await self._mirror.require_approvable(commit, self._main())
         return found.survey.title[:LONGEST_TITLE]
 
     async def one(self, id: int) -> TryView:

@@ -255,6 +255,15 @@ class Mirror:
             for commit in commits
         ]
 
+    async def require_approvable(self, commit: str, main: Main) -> Inspected:
+        """Gives one commit the checks of an approval. It raises `Conflict` if main has it."""
+        (found,) = await self.inspect([commit], main)
+        if isinstance(found, TollgateError):
+            raise found
+        if found.survey.paths is None:
+            await self.surveyor.whole(found.base, commit)
+        return found
+
     async def covers(self, main: Main, commit: str) -> tuple[str, ...]:
         """The commits between main and `commit`, newest first. Empty if main contains it."""
         await self.require([commit])
