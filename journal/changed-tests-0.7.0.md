@@ -117,4 +117,57 @@ An exemption from the short rule's veto for nameless controls was taken back aft
 
 I read new tests only where they replace old ones. I ran the stories that I changed and four mutations, and not the whole suite.
 
-After that reading, the flapping test's expected failure went with its fix. Its 3,000 seeds then took over the suite's limit of five minutes, so they run as twelve tests, with the same seeds and the same check. That edit has had no second reader.
+After that reading, the flapping test's expected failure went with its fix. Its 3,000 seeds then took over the suite's limit of five minutes, so they run as twelve tests, with the same seeds and the same check. The third reading found that so.
+
+## The third reading: five features, and the bound on pending verdicts
+
+A second, model-run reader, who wrote none of this work, read every edit of an existing test, referee, audit check, mutation and benchmark from a2be8e22 to 3f7aaab9. This is its account.
+
+No test or mutation was deleted, and no limit on waits was raised. Two expected failures now pass. The five promises are word for word as they were, but the bound on pending verdicts is weaker.
+
+### The bound on pending verdicts
+
+The promises said that every pending verdict ends within a day. It did so by lapsing, so a day of failing controls overturned a right verdict and queued a broken change.
+Failing controls were meant to do neither, and yet each verdict was meant to end within a stated bound. Both can't hold, since without passing controls the gate may neither confirm a verdict nor overturn it.
+
+I accept the choice, because the change stays failed meanwhile, says that it is not confirmed, and holds up nobody. A proof that comes first would pause the gate for as long. But **each of the two aims is met only in part:**
+
+- There is no bound while controls keep failing and nothing lands. The promises still began with "Every pending verdict ends within a day", and now give the condition first. The known issues have it too.
+- Once a change has landed after the first day, a failing control does make the proof lapse, and the change is queued again. It still needs seven passes.
+
+The audit's limit follows the new bound, so it is **looser** while controls fail. It works that bound out from the record, and a doctored record that overstays it is caught. The audit and the referee now also refuse a lapse that has no cause.
+
+### Two files that the first reading did not name
+
+Both were cut in 34b135eb, which replaced debts with three kinds of job.
+
+| Tests | What they checked | Where that is now | Verdict |
+| --- | --- | --- | --- |
+| `stories/test_borrowed_files.py`: all 14 | A change keeps the paths that it failed with, and is not blamed for what they alone do. Outages, flakes and a lucky pass change no ending. | No build borrows files. `test_selective_jobs.py` has the withdrawn partner, the red package and the withdrawal in an outage. `test_one_outage.py` and `test_lucky_passes.py` have the rest. | Gone with the feature. I found no check lost. |
+| `coordinator/test_restored_verdicts.py`: 16 of 21 | After a restore or a take-over, a change still runs the tests that it failed. An unrelated push adds nothing to its diff. The five about stacks and forced pushes are unchanged. | A job that declares nothing sees every file, whatever the store holds. `test_diffs.py` has the push. **Nothing checked the base that `selects_tests` keeps.** | Restored, below. |
+
+### Restored
+
+| What had been lost | Where it is now | Result |
+| --- | --- | --- |
+| Under `selects_tests`, a failed tree keeps its base through a restore. | `coordinator/test_diffs.py` | It holds if the backup has the landing of the change ahead. **It fails if that came later,** which 0.6.0 survived. Only a selector or a pattern in `paths` that misses the test can then land the tree. It is an open bug, with two strict expected failures. |
+| A hang ahead of a long queue can lose a third of its builds at no cost. The story had come to run only with late builds turned off. | `stories/test_short_starts.py` runs it with them too. | It holds. |
+
+### Accepted
+
+| What | How it changed | Why no check is lost |
+| --- | --- | --- |
+| A dead webhook's backlog, in `coordinator/test_webhooks.py` | It waits for the confirmation, and expects one more event if the verdict came first. | The count is still exact, and the record decides which is right. The receivers must still hear the same six events. |
+| `policy/test_untidy.py`, a landed test that fails half the time | It gained seed 6. | It needs a day on which that change lands. At 30 changes a run only seed 2 had one, and the gate now fails the change there, as it may. I played all twelve days before and after. The old seeds and limits stay, and the new day must meet them too. |
+| Seven more numbers that `apply` may read, in `stories/test_thresholds.py` | `KEPT_EXCERPTS`, `KEPT_SHARDS`, `KEPT_SIDES`, `MAX_NAMED_TESTS`, `MOST_SECRET_NAMES`, `MOST_SHARDS` and `MOST_WAIVERS` | Each is the size of a stored list, which is what that list allows, and the test pins its value. Two also bound a safeguard: tries are kept from the latest 1,000 names of retired secrets, and a retry must run the jobs of its latest 32 failed shards. |
+| The referee, with `paths` or a jobs file | It works out from the origin which jobs had to run. It asks whether main was red in the shards that ran, and compares a rebuild's shards at its end. | In any other gate a landing still needs every shard, and no defect belongs to one shard. |
+| `benchmarks/gates.py crowd` | It ends at each gate's first ending, and goes on past a gate that gives no answer. | Its test still demands that every gate merges, and `day` drains and audits several gates. But a crowd's backlogs no longer drain, and **its waits leave out the gates that starved,** so read them beside `gates_that_merged`. |
+| Two honest lapses in `audit/test_pending.py` | Each gained a cause. | One without a cause is now a breach, with its own case. |
+| Renamed limits and arguments, fakes, and the text of eight mutations | They follow the code. | Their assertions are the same. |
+
+### What nothing checks
+
+- With `paths` or a jobs file, the referee demands only `min_workers`, or else one worker, for a verdict. It does not work out how many a build needs.
+- No test restores a backup that was taken while the job declared another kind.
+
+Of the new tests, I only looked for those that assert nothing or sleep for a fixed time, and found none. I ran the tests that I restored, and no mutation.

@@ -8,6 +8,7 @@ from tests.coordinator.rig import FakePool, until
 from tests.git.rig import run_git
 from tollgate.base.config import Job
 from tollgate.coordinator.merging import job_bases
+from tollgate.core.gate import Gate
 from tollgate.git import every_file
 
 FILES = {f"{package}/{name}": f"{package} {name}\n" for package in "abc" for name in ("code", "test")}
@@ -240,3 +241,38 @@ async def test_a_restore_adds_nothing_to_the_diffs_of_the_queue(site, jobs):
     await catch_up_from(site, backup)
     await resume(site)
     assert jobs.diffs[(await jobs.of(change)).id].keys() == {"a/code"}
+
+
+FORGETS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+
+
+@pytest.mark.parametrize(
+    "taken",
+    [
+        "after the landing",
+        pytest.param("after the failure", marks=FORGETS),
+        pytest.param("before both", marks=FORGETS),
+    ],
+)
+async def test_a_failed_tree_keeps_its_base_through_a_restore_of_a_backup(site, jobs, taken):
+    await site.elect()
+    first, second = [
+        await site.approve(site.host.commit(site.host.main, {path: "new\n"})) for path in ("a/test", "b/code")
+    ]
+    failed = await jobs.of(second)
+    if taken == "before both":
+        backup = await take_backup(site)
+    await jobs.end(failed, passes=False)
+    if taken == "after the failure":
+        backup = await take_backup(site)
+    await jobs.end(await jobs.of(first), passes=True)
+    await site.verdict(first.id)
+    if taken == "after the landing":
+        backup = await take_backup(site)
+    before = {*jobs.diffs}
+    await catch_up_from(site, backup)
+    for build in jobs.state.live():
+        if build.id in before:
+            site.current.leader.engine.submit(Gate.build_lost, build.id, "no worker has it", None)
+    again = await jobs.last(lambda each: each.change == second.id and each.id not in before)
+    assert jobs.diffs[again.id].keys() == {"a/test", "b/code"}

@@ -63,11 +63,16 @@ def test_a_long_queue_gets_those_spare_controls_whatever_the_policy_asks(monkeyp
     assert (runs_until_proven(gate) > 1.15) == is_delayed
 
 
-@pytest.mark.parametrize(("long_from", "is_delayed"), [(1, False), (500, True)])
-def test_a_hang_ahead_of_a_long_queue_can_lose_a_third_of_its_builds(monkeypatch, long_from, is_delayed):
+@pytest.mark.parametrize(
+    ("long_from", "has_late_builds", "is_delayed"), [(1, True, False), (1, False, False), (500, False, True)]
+)
+def test_a_hang_ahead_of_a_long_queue_can_lose_a_third_of_its_builds(
+    monkeypatch, long_from, has_late_builds, is_delayed
+):
     monkeypatch.setattr(short_starts, "MORE_CONTROLS_AT", (long_from,))
-    # Late builds would serve as spares too.
-    monkeypatch.setattr(short_starts, "WORTH_A_BUILD", math.inf)
+    # Late builds serve as spares too.
+    if not has_late_builds:
+        monkeypatch.setattr(short_starts, "WORTH_A_BUILD", math.inf)
     gate = suspected(copies=3, effect="hangs")
     gate.goes_on(HUNG_AT - 10)
     for build in gate.builds("ZAB")[:5]:
