@@ -101,9 +101,10 @@ def test_they_hold_and_the_queue_drains_on_a_host_that_refuses_some_changes(poli
 
 
 @pytest.mark.parametrize("policy", ["scouted", "classic", "hostile"])
-def test_they_hold_when_verdicts_are_overturned_and_changes_return(policy):
-    seen = play(policy, 0, Appeals, "--appeals")
-    assert min(seen[each] for each in ("overturned", "returned", "called_off")) > SEEDS_PER_TEST / 10
+@pytest.mark.parametrize("first", [0, SEEDS_PER_TEST // 2])
+def test_they_hold_when_verdicts_are_overturned_and_changes_return(policy, first):
+    seen = play(policy, first, Appeals, "--appeals", SEEDS_PER_TEST // 2)
+    assert min(seen[each] for each in ("overturned", "returned", "called_off")) > SEEDS_PER_TEST / 20
 
 
 @pytest.mark.parametrize("policy", ["scouted", "classic", "hostile"])

@@ -103,7 +103,8 @@ class Trend(Struct, dict=True):
         return self._sorted_runs or [self.run_seconds or 0.0]
 
     def usual_run_seconds(self, thresholds: Thresholds) -> float:
-        return max(self.run_seconds or thresholds.assumed_run_seconds, thresholds.least_run_seconds)
+        usual = thresholds.assumed_run_seconds if self.run_seconds is None else self.run_seconds
+        return max(usual, thresholds.least_run_seconds)
 
     @property
     def short_run_seconds(self) -> float:
