@@ -82,8 +82,9 @@ class Chain:
                 candidate.broken and planner.failures(candidate)
             ):
                 return
-            if self._may_have_another(entry, candidate):
-                planner.start(candidate, "chain", self._priority(entry), why)
+            if not self._may_have_another(entry, candidate):
+                return
+            planner.start(candidate, "chain", self._priority(entry), why)
 
     def _may_have_another(self, entry: Entry, candidate: Candidate) -> bool:
         """A build that has flaked or is overdue may run on for most of a run, and is no copy any more."""
