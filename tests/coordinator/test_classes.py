@@ -222,6 +222,27 @@ async def test_a_retry_takes_a_place_for_each_change_and_goes_on_where_it_stoppe
     assert "".join(site.titles()) == "ABC"
 
 
+async def test_a_retry_that_is_held_in_part_replaces_the_children_of_what_it_queued(site):
+    await start(site, 1)
+    await site.ask(lambda service: service.pause("keeps the child queued"))
+    parent = await approve(site, site.host.change("A"), ANN)
+    other = await approve(site, site.host.change("B"), ANN, after=parent.id)
+    await approve(site, site.host.change("ahead"), ANN)
+    child = await approve(site, site.host.change("C"), ANN, after=parent.id)
+    for change in (other, parent):
+        await withdraw(site, change)
+    request = RetryRequest(changes=[parent.id, other.id], key="again", replace_queued=True)
+    with pytest.raises(ClassFull) as refusal:
+        await site.ask(lambda service: service.retry(request, BOT))
+    held = refusal.value.facts["held"]
+    assert held == [other.id, child.id]
+    site.farm.held = False
+    await site.ask(lambda service: service.resume())
+    await in_turn(lambda: retry(site, RetryRequest(changes=held, key="the rest")))
+    await site.check()
+    assert sorted(site.titles()) == [*"ABC", "ahead"]
+
+
 async def test_a_revert_and_its_retries_are_never_held(site):
     await start(site, 1)
     site.farm.held = False

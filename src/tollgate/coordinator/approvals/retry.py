@@ -210,6 +210,9 @@ class Retry:
     async def _add_parents(self) -> None:
         waiting, seen = list(self._chosen.values()), set[int]()
         for child in waiting:
+            if await self._unmet_parents(child):
+                # One may have left the queue by merging, since the history was brought up to date.
+                await self._history.require_changes_from(min(self._request.changes))
             for parent in await self._unmet_parents(child):
                 if parent.is_taken_back and not fell_with_parent(parent):
                     raise Conflict(

@@ -150,13 +150,17 @@ class Approvals:
                 renews_revert=each.is_revert,
             )
 
-        async def carry_out(retry: Retry) -> Retried:
+        async def carry_out(retry: Retry) -> Retried | ClassFull:
             await retry.choose(objection)
             if withdrawn := await retry.unnamed_withdrawals():
                 require_date(by, f"it would bring back change {withdrawn[0]}, which was withdrawn")
             # A stack's pull requests may be of several classes, and no child may pass a parent that is held.
             may_differ = by.right != "admin" or bool(self.places.classes)
-            return await retry.approve(renew, vetted=bool(self.bridge) and may_differ)
+            try:
+                return await retry.approve(renew, vetted=bool(self.bridge) and may_differ)
+            except ClassFull as full:
+                # What it has queued so far may have stranded children.
+                return full
 
         async def withdraw(id: int) -> None:
             # It may have failed meanwhile, which serves as well.
@@ -166,11 +170,9 @@ class Approvals:
         objection = partial(self._owners.objection, by)
         async with self._guard.changing():
             retried = await carry_out(last := self._make_retry(request))
-            if request.alone or not request.replace_queued:
-                return retried
-            replaced = set[int]()
+            replaced, refusals = set[int](), list[str]()
             # Each child that is replaced may let another land, which was ahead of it.
-            while True:
+            while request.replace_queued and not request.alone:
                 children, refusals = await last.stranded_children(objection)
                 if replaced.issuperset(children):
                     break
@@ -178,6 +180,8 @@ class Approvals:
                 await all_of(map(withdraw, children))
                 # As a repeat of the request, which now finds them ended.
                 retried = await carry_out(last := self._make_retry(request))
+            if isinstance(retried, ClassFull):
+                raise retried
             return Retried(changes=retried.changes, skipped=[*retried.skipped, *refusals])
 
     async def actions(self, id: int, by: Caller) -> Actions:
