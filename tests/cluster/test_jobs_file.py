@@ -60,6 +60,23 @@ def test_an_edit_that_the_pool_cannot_run_pauses_and_says_why(gate, more, lack):
     until(lambda: not api.status()["paused"])
 
 
+@pytest.mark.parametrize(
+    ("more", "lack"),
+    [("labels = ['gpu']", "job rare needs 1 with the label gpu"), ("shards = 3", "job rare needs 3")],
+)
+def test_an_edit_that_deletes_a_job_with_no_workers_pauses_until_it_is_waived(gate, more, lack):
+    api, project = gate.api, gate.project
+    rare = f"\n[[jobs]]\nname = 'rare'\ncommand = 'true'\npaths = ['rare/**']\n{more}\n"
+    project.git("fetch", "origin", "main")
+    main = project.branch("rare", {FILE: FIRST + rare}, on="FETCH_HEAD")
+    project.git("push", "origin", f"{main}:main")
+    until(lambda: "rare" in api.status()["jobs_file"]["jobs"])
+    change = api.approve(project.branch("without", {FILE: FIRST}, on=main))
+    until(lambda: all(each in (api.status()["paused"] or "") for each in (lack, "tollgate waive")))
+    gate.cli("waive", change, "--reason", "those workers are gone")
+    until(lambda: api.status()["jobs_file"]["jobs"] == ["first"] and not api.status()["paused"])
+
+
 def test_a_try_runs_mains_jobs_whatever_its_own_file_says(gate):
     gate.cli("try", gate.project.branch("tried", {FILE: "[[jobs]]\ncommand = 'false'\n"}), "--wait")
 

@@ -430,7 +430,7 @@ class Gate:
         self._scarce.pool_counted(self.job_sets.main, live_workers, machines, limit)
 
     def pool_lacks(self, shortages: Mapping[str, str]) -> None:
-        """By digest, why the jobs of an edit can't run."""
+        """By digest, why the jobs of a waiting build can't run."""
         self._shortages = shortages
 
     def hang_limit(self, shard: int) -> HangLimit:
@@ -689,8 +689,8 @@ class Gate:
             self._note_records()
 
     def _why_front_cant_build(self) -> str | None:
-        if self._shortages and (front := self.state.front) and front.jobs in self._shortages:
-            return f"it edits the jobs, and the pool has too few workers: {self._shortages[front.jobs]}"
+        if self._shortages and (why := self._job_edits.lack_at_front(self._shortages)):
+            return why
         if self._front_trouble and self.state.is_awaited(self._front_trouble[0]):
             return self._front_trouble[1]
         return stalls.refusal_at_front(self.state) if self._config.ci else None

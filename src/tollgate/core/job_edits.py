@@ -9,7 +9,7 @@ roles, and the proof is then an ordinary one. No later pass carries an edit: see
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
@@ -146,6 +146,20 @@ class JobEdits:
         self._ledger.begin(
             replace(planned, job=digest, shards=count, only=only, purpose="other_jobs", beside=build.id)
         )
+
+    def lack_at_front(self, shortages: Mapping[str, str]) -> str | None:
+        """An edit ignores `paths`, so it may need workers that the changes ahead of it did without."""
+        if not ((front := self._state.front) and front.replaces):
+            return None
+        if own := shortages.get(front.jobs):
+            return f"it edits the jobs, and the pool has too few workers: {own}"
+        waiting = (each.job for each in self._state.builds_of(front) if each.state == "waiting")
+        if front.replaces in shortages and front.replaces in waiting:
+            return (
+                "it edits the jobs, so main's must pass too unless an admin waives them (`tollgate waive`),"
+                f" and the pool has too few workers for those: {shortages[front.replaces]}"
+            )
+        return None
 
     def _forget_unused(self) -> None:
         state, self._forgot_at = self._state, self._ledger.now

@@ -229,8 +229,8 @@ class Pool:
         self._woken.set()
 
     def _tell_of_shortages(self) -> None:
-        others = (each for each in self._scheduler.queued_jobs.values() if each.digest != self._followed)
-        shortages = {each.digest: why for each in others if (why := self._roster.shortage(each.jobs))}
+        queued = self._scheduler.queued_jobs.values()
+        shortages = {each.digest: why for each in queued if (why := self._roster.shortage(each.jobs))}
         if shortages != self._shortages:
             self._shortages = shortages
             self._listener.pool_lacks(shortages)
