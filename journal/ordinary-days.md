@@ -42,7 +42,7 @@ A suspect gets 15 builds and 8 controls, and the two rules need about 12 and 7, 
 | `thin_chain = true` | 1.71 | 61.5 | 1.10 | |
 
 We kept none of them. The last two meet the aim by taking a change's own commit away in a pool that can afford it, which an operator can already choose.
-Larger batches tell neighbours apart later: they made a suspect of a good change on the day of `test_a_new_leader_cancels_no_build_for_a_change_that_is_back_in_the_chain`, at both sizes that we tried. `experiments/longer-gathering.patch` has that design.
+Larger batches tell neighbours apart later: they made a suspect of a good change on the day of `test_a_new_leader_cancels_no_build_for_a_change_that_is_back_in_the_chain`, at both sizes that we tried. `experiments/longer-gathering.patch` has that design, which was [taken later](timing-of-proofs.md#worker-time).
 
 ## `field-thaw` is out of reach
 

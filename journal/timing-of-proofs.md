@@ -38,15 +38,16 @@ Of three bars between those two that we tried, it was the only one with which th
 | --- | --- |
 | After one failed control, nothing started until another had passed. The six passes then took a second run. | Controls go on starting, since they convict nobody. The suspect's builds still wait. |
 | A second flake asked for four more failures, or a guessed outage excused the first ones. Either cost a run. | While at most two controls have failed and the pool has room, rounds go on until the proof is complete. |
-| The one control between the two failures flaked. | Two begin after the first failure, if the job has been giving only an exit status at its end. |
-| Such a job's later controls ended after its verdict was due. They vetoed only suspects that stood in line, so each stall began the next. | A later build of the suspect takes the place of each. It too stops the verdict if the trouble has passed. |
 
-| `field-opaque` | Vetoed, of 275 | p99 ÷ floor | Median ÷ floor |
+We tried two more remedies for a job that gives only an exit status, at its end. Two controls began after the first failure, in case one flaked. And each later control, which could only veto a suspect that stood in line, gave way to a later build of the suspect.
+
+| `field-opaque`: p99 and median ÷ floor | Seeds 1 to 4 | Seeds 101 to 110, medians | Failing first verdicts of 6,400 good suspects whose job goes on |
 | --- | --- | --- | --- |
-| As it was | 44 | 2.62 | 2.18 |
-| The first and third remedies alone, on three days | 20% | 2.65 | 2.22 |
-| With the fourth, but fewer futures and later probes | 35 | 2.60 | 2.00 |
-| **All four** | 34 | 2.32 | 1.96 |
+| As it was | 2.62, 2.18 | 2.46, 1.58 | 7 |
+| **The two remedies above** | | 2.33, 1.76 | Not measured |
+| All four | 2.32, 1.96 | 2.49, 1.69 | 11 |
+
+The gain on our four seeds was chance, and the wrong verdicts may have risen, so the last two were taken out. `experiments/blind-suspects.patch` has them. None of these rows differs from the first by more than chance.
 
 **The aim of 1.6 can't be met under this veto.** A suspect's tree is known no sooner than 36 minutes after its approval, and three runs then take 107. That is 1.8 times the floor.
 Three controls end before any verdict, so 7% of suspects are vetoed, or five a day. Each holds up far more than 1% of the day's changes.
@@ -65,12 +66,40 @@ The second had been [turned down](ordinary-days.md#worker-time-on-peak), because
 
 | Design | Result |
 | --- | --- |
-| No later control that can't report before the verdict is due, for every job | It saved about 0.05 runs. But a verdict that is delayed then has fewer witnesses, and in a model with lost builds some good suspects were failed that had been cleared. |
+| No later control that can't report before the verdict is due, for every job | It saved about 0.05 runs. But a verdict that is delayed then has fewer witnesses, and in a model with lost builds a few good suspects were failed that had been cleared. |
 | No controls at all for a nameless suspect that only waits for its turn | 23 vetoes against 29, and a p99 of 2.22 against 2.03. It also looks less, so it would have needed a clear gain. |
 | All eight controls at once for a suspect whose failures have no name in common | A vetoed proof ended sooner, but vetoes rose from 11 to 18 on `real-many` with short runs, and the p99 stayed. |
 | Probes wait for a fifth of the time that the failure took to show, and a new doubt holds back builds for two minutes | 0.02 runs on `peak`, which is noise. |
 | Probes that hold halves of the doubt, in a shuffled job that names every failure | On the first 100 minutes of `agents`, the same runs, and breaks found as soon. The patch is `experiments/halved-doubts.patch`. |
 | Eight probes of one change alone, and hunts that end at 97% | 0.04 runs on two days of `agents`, for 4 minutes of the median. |
 
-I had expected the vetoes of `field-opaque` to come from its first controls. Over half came from later ones.
-While tracing those, we also found that the archive could drop a failed control that had been excused, and with it the veto. The figures above are all from after that was mended, but for the second row of the last table.
+While tracing vetoes, we also found that the archive could drop a failed control that had been excused, and with it the veto. The figures above are all from after that was mended, but for the first three rows of the last table.
+
+## Results
+
+Nothing was tuned on these days, whose seeds begin at 101. Each pair is the median day's figure at 33ca0f5e and at f24e3321, which still had the two remedies for jobs without names. No good change failed.
+
+| Day | Days | p99 ÷ floor | Median ÷ floor | Runs per change |
+| --- | --- | --- | --- | --- |
+| `real-suite` | 10 | 1.44, 1.20 | 1.31, 1.22 | 2.58, 2.47 |
+| `peak` | 8 | 1.11, 1.13 | 1.12, 1.13 | 2.62, 2.44 |
+| `field` | 8 | 1.16, 1.17 | 1.16, 1.16 | 2.32, 2.23 |
+| `field-thaw` | 6 | 1.33, 1.27 | 1.26, 1.24 | 2.05, 2.05 |
+| `hard` | 6 | 1.33, 1.32 | 1.64, 1.68 | 2.39, 2.26 |
+| `agents` | 4 | 1.22, 1.05 | 1.10, 1.12 | 2.07, 2.23 |
+| `real-many`, with short runs | 10 | 1.42, 1.38 | 1.28, 1.30 | 2.74, 2.86 |
+| `real-many` | 10 | 1.60, 1.62 | 1.42, 1.46 | 3.18, 3.36 |
+
+The clear gains are the waits of `real-suite` and the runs of `peak`. The last three rows take more runs than before. `target` and a third of the pool were not played again.
+The worst day of `real-suite`, seed 110, went from 2.80 times the floor to 3.74. The queue stood still for three hours while one neighbour after another was suspected of a pair's failure.
+`benchmarks.wrong_verdicts --pool 300 --order default` found 7 failing first verdicts in 16,000 good suspects at each commit, and none was left failed.
+
+## The sweep
+
+Seeds 12001 to 14000 were played at 034e6089, and three days were bad. Each looked the same at 33ca0f5e, and none is mended.
+
+| Seed | What happens |
+| --- | --- |
+| 13950 | A good change got a failing verdict, probably for a landed test that fails three runs in ten. It was overturned, and the change merged. |
+| 13457 | It was cut off at 80 seconds of processor time. Played again, it ended within its allowance. A tree with about 100 builds is tallied anew at each look. |
+| 13450 | It was cut off too. After a red main, blame begins 60 hunts in every round for builds whose changes have all ended, and drops them again. With `experiments/ended-hunts.patch` the day ends in 13 seconds. The suite has not been run with that. |

@@ -127,7 +127,7 @@ def test_a_landed_test_that_fails_half_the_time_hardly_fails_anyone_else(per_run
         for seed in (1, 2, 3, 6)
     ]
     assert any(report.merged >= 239 and report.carried_share > 0.2 for report in reports)
-    assert all(runs(report.wait_p99) < 5 + 2 * PROOF for report in reports)
+    assert all(runs(report.wait_p99) < 5 + 3 * PROOF for report in reports)
     # Its first few failures can look just like a break.
     assert sum(report.wrongly_failed * 240 for report in reports) < 1.5
 
@@ -305,5 +305,5 @@ def test_the_flake_rate_stays_near_the_truth_on_real_traffic():
 def test_a_break_of_a_test_that_is_known_to_flake_takes_no_more_runs_than_any_other():
     play = Play(changes(1, 100, {1: defect(0.9)})).until(0.5)
     play.state.flaky_tests["t"] = 5
-    assert play.to_the_end().wait_max * 60 / RUN < 2 + 2 * PROOF
+    assert play.to_the_end().wait_max * 60 / RUN < 2 + 3 * PROOF
     assert play.failed == [1] and sum(build.change == 1 and build.binds for build in play.builds) >= 12

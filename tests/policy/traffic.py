@@ -14,7 +14,7 @@ from tollgate.policy.scouted.policy import Scouted
 
 RUN = 600.0
 # The runs that a quick verdict may add, since its controls begin only once the suspect is known.
-PROOF = 0.75
+PROOF = 0.5
 
 
 def defect(at: float, *partners: int, test: str = "t") -> Defect:
