@@ -36,6 +36,7 @@ func TestBad(t *testing.T) { t.Run("part", func(t *testing.T) { t.Fatal("no") })
 
 async def run(folder, command, files, *quarantined, pinned=None, **job):
     runner, named = shell_runner(folder, command, quarantined=pinned or quarantined, **job), []
+    (runner.workspace.checkout / ".git").mkdir(exist_ok=True)
     for name, text in files.items():
         (path := runner.workspace.checkout / name).parent.mkdir(parents=True, exist_ok=True)
         path.write_text(text)
@@ -64,7 +65,6 @@ async def test_any_job_finds_the_names_in_a_file_and_may_tell_how_they_fared(tmp
     command = (
         """test -f "$TOLLGATE_QUARANTINE" && sed '1s/^/[tollgate] PASSED /; 2s/^/[tollgate] EXCUSED /' """
     )
-    (tmp_path / "worker/checkout/.git").mkdir(parents=True)
     verdict, output, _ = await run(tmp_path, f'{command} "$TOLLGATE_QUARANTINE"', {}, *names)
     assert verdict == (Verdict(True, None, (), (0,), (1,)) if names else Verdict(True)), output
 
@@ -89,6 +89,14 @@ async def test_pytest_excuses_no_other_test(tmp_path, left_out):
     names = [f"test_a.py::{each}" for each in (*FAILING, "test_many[1]") if each != left_out]
     verdict, output, _ = await run(tmp_path, PYTEST, {"test_a.py": PYTHON}, *names, test_output="pytest")
     assert not verdict.passed and verdict.test.startswith(f"test_a.py::{left_out}"), output
+
+
+@pytest.mark.parametrize("names", [(), ("test_a.py",)])
+async def test_a_job_that_loads_no_plugins_unasked_can_ask_for_the_gates(tmp_path, names):
+    command = f"PYTEST_DISABLE_PLUGIN_AUTOLOAD=1 {PYTEST} -p tollgate_failures"
+    files = {"test_a.py": "def test_it(): assert False"}
+    verdict, output, _ = await run(tmp_path, command, files, *names, test_output="pytest")
+    assert (verdict.passed, verdict.test) == (bool(names), None if names else "test_a.py::test_it"), output
 
 
 SHARED = (
