@@ -27,6 +27,7 @@ RELEASE_SECONDS = 30.0
 # The run is given up once its script is over and nothing has ended for this many seconds plus runs.
 STALL_SECONDS, STALL_RUNS = 120.0, 12
 AFTER_A_VERDICT = ("partner", "rebuild", "proof", "proof_control")
+UNREAD = ("origin", "main_unread", "rereading_main")
 
 Action = Literal["approve", "withdraw", "promote", "read"]
 Connect = Callable[[Sequence[str], float], Client]
@@ -61,6 +62,7 @@ class Driver:
         self.policy = "unknown"
         # The live builds that may outlast the queue: searches for a partner.
         self._probes: set[int] = set()
+        self._lacks_origin = False
         # Without this wait, which may take hours of the workload, their workers count as leaked.
         self.waits_for_probes = True
 
@@ -79,6 +81,8 @@ class Driver:
             if not await self._drained(people, clock):
                 self._note(f"gave up with {self.status.get('queued')} queued: {self.status.get('paused')}")
             await self._until(lambda: not self.status.get("pending_verdicts"), self._stall_seconds(clock))
+            # An origin may come back with an older disk, and the record explains that only once it is read.
+            await self._until(lambda: not self._lacks_origin, self._stall_seconds(clock))
             if self.waits_for_probes:
                 await self._released(clock)
             for task in (people, *tasks):
@@ -246,6 +250,8 @@ class Driver:
                     self._probes.add(event["build"])
                 elif event["type"] == "build_ended":
                     self._probes.discard(event["build"])
+                elif event["type"] == "pause_changed":
+                    self._lacks_origin = any(each["kind"] in UNREAD for each in event.get("holding") or ())
 
     async def _watch(self, url: str) -> None:
         async with self._connect([url], 0) as client:
