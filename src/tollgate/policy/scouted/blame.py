@@ -187,6 +187,9 @@ class Blame:
         for failure in sorted(news, key=lambda each: (evidence.placed[each.row], evidence.tops[each.row])):
             if not failure.stands or failure in self.hunts or failure.explained > 0.5:
                 continue
+            # `_due` would end at once a hunt among changes that have all ended.
+            if evidence.tops[failure.row] < self._line.head:
+                continue
             # A short run says nothing of when or where its test shows in a whole one.
             if failure.build.focus or failure in self._defects.taken:
                 continue
