@@ -146,6 +146,42 @@ async def test_a_restore_from_before_an_edit_runs_the_jobs_that_main_has_now(sit
     await site.check()
 
 
+@pytest.mark.parametrize("is_withdrawn", [True, False])
+async def test_a_restore_ends_every_waiver(site, is_withdrawn):
+    await site.elect()
+    site.farm.held = True
+    commit = site.host.commit(site.host.first, {FILE: jobs("new")})
+    edit = await site.approve(commit)
+    await site.ask(lambda service: service.waive(edit.id, "the old job is broken"))
+    backup = await take_backup(site)
+    if is_withdrawn:
+        await site.ask(lambda service: service.withdraw(edit.id))
+    else:
+        await site.approve(site.host.change("later"))
+    await catch_up_from(site, backup)
+    await resume(site)
+    if is_withdrawn:
+        edit = await site.approve(commit, key="again")
+    site.farm.held = False
+    assert await jobs_that_decided(site, edit.id) == ["new:test", "old:test"]
+    await site.check()
+
+
+async def test_a_waiver_ends_with_the_parent_that_it_would_otherwise_bring_along(site):
+    await site.elect()
+    site.farm.held = True
+    bottom = site.host.change("bottom")
+    commit = site.host.commit(bottom, {FILE: jobs("new")})
+    parent, edit = await site.approve(bottom), await site.approve(commit)
+    await site.ask(lambda service: service.waive(edit.id, "the old job is broken"))
+    await site.ask(lambda service: service.withdraw(parent.id))
+    site.farm.held = False
+    assert (await site.verdict(edit.id)).reason == "parent"
+    alone = await site.approve(commit, key="alone")
+    assert await jobs_that_decided(site, alone.id) == ["new:test", "old:test"]
+    await site.check()
+
+
 async def test_a_gate_whose_main_has_no_file_yet_can_land_the_first(site):
     host = site.host
     host.set_main(start := host.commit(host.first, {FILE: None}))

@@ -126,6 +126,7 @@ def apply(state: State, record: r.Record) -> None:
             change = _end_change(state, record.change, "failed", record.at)
             state.unsaved.add(change.id)
             change.build, change.reason = record.build, state.builds[record.build].reason
+            apply_jobs.failed(state, change)
             change.owed = state.passes_left_by_verdict(state.builds[record.build])
             change.control, change.note, change.failed_on = record.control, record.note, record.main
             if record.is_pending:
@@ -216,6 +217,7 @@ def apply(state: State, record: r.Record) -> None:
             state.last_endings = record.last or record.newest or state.last_endings
         case r.Restored():
             _skip_ids(state, record)
+            _void(state, apply_jobs.restored(state), "a restore has ended its waiver")
         case r.Paused():
             apply_orders.pause(state, record)
         case r.PausePlanned():

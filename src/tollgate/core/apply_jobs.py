@@ -90,3 +90,19 @@ def waived(state: State, record: r.Waived) -> None:
 
 def approved(state: State, change: Change) -> None:
     change.waiver = state.waivers.get(change.commit)
+
+
+def failed(state: State, change: Change) -> None:
+    """Approved alone, its commit would bring the parent's along, for which no admin has waived anything."""
+    if change.reason == "parent":
+        state.waivers.pop(change.commit, None)
+
+
+def restored(state: State) -> list[int]:
+    """The lost records may have ended any waiver. Returns the candidates that counted on one."""
+    state.waivers.clear()
+    landing = state.landing.changes if state.landing else ()
+    waived = [each for id in state.queue if id not in landing and (each := state.changes[id]).waiver]
+    for change in waived:
+        change.waiver = None
+    return [id for change in waived for id in change.candidates]
