@@ -40,7 +40,11 @@ The target was a p99 within 1.1 times that of the same day with no flaky test. `
 | Quarantined | 62.0 | 85.4 | 1.00, 1.06, 1.51 | 14 | 2.31 |
 | Quarantined, and nobody edits its file | 60.9 | 84.0 | 1.00, 1.00, 1.00 | 16 | 2.27 |
 
-No change was wrongly failed. Two days miss the target, at 1.27 and 1.51. The last row shows that the rule about a test's own file is the whole cause: about 1,060 builds a day stand behind an edit of that file, and must pass the test. That is the price of the rule, so it stays.
+No change was wrongly failed. Two days miss the target, at 1.27 and 1.51. The last row shows that the rule about a test's own file causes both: about 1,060 builds a day stand behind an edit of that file, and must pass the test. That is the price of the rule, so it stays.
+
+A replay at 7e8d8c8a, after other changes to the planner, was worse. On twelve further seeds, 7701 to 7712, only 7 days were within 1.1. The median ratio was 1.00, the mean 1.14 and the worst 1.58. On seeds 7601 to 7609, 8 of 9 were within it, as before, but the miss was on another day. So 15 of 21 days meet the target at that commit.
+
+The cause of that difference is not known. At 5de5bd2a, seeds 7701 to 7705 were all within 1.1, and three of them now miss. That may be chance, since a few late verdicts set a day's p99, or an effect of the [new timing of proofs](timing-of-proofs.md). The day with no edit of the file was not played again.
 
 When the order comes an hour into the day (`--way late`), the median ratio on four seeds is 1.04.
 
