@@ -121,9 +121,10 @@ After that reading, the flapping test's expected failure went with its fix. Its 
 
 ## The third reading: five features, and the bound on pending verdicts
 
-A second, model-run reader, who wrote none of this work, read every edit of an existing test, referee, audit check, mutation and benchmark from a2be8e22 to 3f7aaab9. This is its account.
+A second, model-run reader, who wrote none of this work, read every edit of an existing test, referee, audit check, mutation and benchmark from a2be8e22 to ee255c4a. This is its account.
 
-No test or mutation was deleted, and no limit on waits was raised. Two expected failures now pass. The five promises are word for word as they were, but the bound on pending verdicts is weaker.
+No test or mutation that a2be8e22 had was deleted, and no limit on waits was raised: the allowance for a proof fell from 0.75 runs to 0.5, and the two limits that counted it twice keep their values. Two expected failures now pass.
+The five promises are word for word as they were, but the bound on pending verdicts is weaker.
 
 ### The bound on pending verdicts
 
@@ -152,6 +153,7 @@ Both were cut in 34b135eb, which replaced debts with three kinds of job.
 | --- | --- | --- |
 | Under `selects_tests`, a failed tree keeps its base through a restore. | `coordinator/test_diffs.py` | It holds if the backup has the landing of the change ahead. **It fails if that came later,** which 0.6.0 survived. Only a selector or a pattern in `paths` that misses the test can then land the tree. It is an open bug, with two strict expected failures. |
 | A hang ahead of a long queue can lose a third of its builds at no cost. The story had come to run only with late builds turned off. | `stories/test_short_starts.py` runs it with them too. | It holds. |
+| The mutation for an edit of the jobs file in a merge that is not saved. It went with the code that it named. | `mutations/jobs_file.py`, on the new code | A test notices it. |
 
 ### Accepted
 
@@ -163,11 +165,22 @@ Both were cut in 34b135eb, which replaced debts with three kinds of job.
 | The referee, with `paths` or a jobs file | It works out from the origin which jobs had to run. It asks whether main was red in the shards that ran, and compares a rebuild's shards at its end. | In any other gate a landing still needs every shard, and no defect belongs to one shard. |
 | `benchmarks/gates.py crowd` | It ends at each gate's first ending, and goes on past a gate that gives no answer. | Its test still demands that every gate merges, and `day` drains and audits several gates. But a crowd's backlogs no longer drain, and **its waits leave out the gates that starved,** so read them beside `gates_that_merged`. |
 | Two honest lapses in `audit/test_pending.py` | Each gained a cause. | One without a cause is now a breach, with its own case. |
+| The storms' time to drain | It is doubled, if only rebuilds are left when the old time is up. | The queue, pending verdicts and every other build keep the old limit, and rebuilds must still end. It is **looser** for rebuilds, of which a hang's each take a whole timeout. |
+| The storms with overturns | They run in two halves. | The seeds are the same, and each half must have half of the cases. |
+| A played day, in the lab's driver | It ends only once the gate has read the origin again, or a limit has passed. | The audit that follows is unchanged. |
+| A proof across an edit of the quarantine list | It must have one list, where it had to have the new one. | A finished proof now stands, unless its own test was just quarantined, and a new story has both cases. Tests still notice all five mutations of that file. |
+| Three stories of suspects that give only an exit status | They went with that way of timing a proof, which lost. | They checked speed alone, and one of a second flake replaces them. |
+| `policy/test_new_policy.py` | It asks the new leader whether a build is kept. | The assertion is the same, and the old copy was out of date. |
 | Renamed limits and arguments, fakes, and the text of eight mutations | They follow the code. | Their assertions are the same. |
+
+### Two passes that show little
+
+The bar `WORTH_A_BUILD` was [set to 0.015](timing-of-proofs.md) because two seeded tests pass with it, and not with 0.010 or 0.012. Neither test was edited, so no check is lost, but I don't accept either pass as evidence.
+One is the backlog's limit of 1.4 runs a change, whose expected failure went, and which passes by a hair. The other, in `lab/test_verdicts.py`, demands that none of 40 suspects ends undecided amid lost builds. The bar's author found that 1 to 3% do, so it passes by the luck of its seeds.
 
 ### What nothing checks
 
 - With `paths` or a jobs file, the referee demands only `min_workers`, or else one worker, for a verdict. It does not work out how many a build needs.
 - No test restores a backup that was taken while the job declared another kind.
 
-Of the new tests, I only looked for those that assert nothing or sleep for a fixed time, and found none. I ran the tests that I restored, and no mutation.
+Of the new tests, I only looked for those that assert nothing or sleep for a fixed time, and found none. I ran the tests that I restored and six mutations, and not the whole suite.

@@ -22,6 +22,12 @@ LISTED = {
         ("the server's secrets are masked", "{*job.secrets, *limits.secrets}", "{*job.secrets}"),
     ],
     ("git/merge/jobs_files.py", GIT): [
+        (
+            "a merge that edits the file is read",
+            "if (entry := made.watched) is None:",
+            "if (entry := made.watched) is not None and not made.is_saved:\n            return None\n"
+            "        if entry is None:",
+        ),
         ("a link is no jobs file", "if not stat.S_ISREG(entry.mode):", "if not entry.id:"),
     ],
     ("core/job_edits.py", STORIES): [
