@@ -6,6 +6,7 @@ Each act takes ten seconds, and the gate then does all that it has to do, unless
 import asyncio
 import contextlib
 import itertools
+import math
 from datetime import UTC, datetime
 from types import SimpleNamespace
 
@@ -156,6 +157,9 @@ class Queue:
 
     def pulls_due(self):
         return []
+
+    def cap_for(self, approver, pull):
+        return math.inf
 
     def stop_waiting(self, number):
         pass

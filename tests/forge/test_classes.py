@@ -59,3 +59,19 @@ def test_only_those_that_match_wait(new_team, way):
     assert other.queued()["class"] is None
     team.gate.release()
     assert [pull.merged()["id"] for pull in (first, other, second)] == [1, 2, 3]
+
+
+def test_a_request_from_outside_the_class_takes_a_pull_request_out_of_its_line(new_team):
+    team = new_team
+    start(team, f'approvers = ["{login(team.owner)}"]')
+    first, second = team.open("first"), team.open("second")
+    first.say("/merge", team.owner)
+    first.queued()
+    second.say("/merge", team.owner)
+    second.shows(WAITS.format("agents"))
+    second.say("/merge", team.reviewer)
+    assert second.queued()["class"] is None
+    until(lambda: held(team) == 0)
+    team.gate.release()
+    assert [pull.merged()["id"] for pull in (first, second)] == [1, 2]
+    assert len(second.changes()) == 1

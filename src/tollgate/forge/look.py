@@ -36,10 +36,10 @@ class Look:
         return [each for each in found.values() if each.state == "queued"]
 
     @property
-    def new_request(self) -> Signal | None:
+    def new_requests(self) -> list[Signal]:
         """One approval is sent, however many requests stand."""
         standing = (each for each in self.signals if not (each.void or self._has_landed(each, self.latest)))
-        return next((each for each in standing if not self.queued_by(each)), None)
+        return [each for each in standing if not self.queued_by(each)]
 
     def queued_by(self, signal: Signal) -> ChangeView | None:
         key = self.terms.key(self.pull, signal.event)

@@ -81,7 +81,7 @@ class Reconciler:
             self._held.pop(number, None)
             if beneath.number:
                 self._held[number] = beneath.number
-            if (look.new_request or beneath.covers) and not beneath.obstacle:
+            if (look.new_requests or beneath.covers) and not beneath.obstacle:
                 look = await self._read(Judged(look.pull, look.ruling), watched, notes_ending=True)
             look = await self._with_main(replace(look, obstacle=beneath.obstacle))
             told = await self._report(look)
@@ -174,7 +174,7 @@ class Reconciler:
 
     async def _enqueue(self, look: Look) -> Beneath:
         pull, latest = look.pull, look.latest
-        if not (signal := look.new_request):
+        if not look.new_requests:
             return await self._renew_token_approval(look)
         if latest and latest.state == "queued":
             if not await self._service.bringers([pull.head], None):
@@ -186,6 +186,8 @@ class Reconciler:
             return beneath
         if all(self._may_have_been_void(each.event, latest) for each in look.signals if not each.void):
             return Beneath(obstacle=BEFORE_A_RESTORE)
+        # A capped bot that asked first must not keep a person's request in its line.
+        signal = max(look.new_requests, key=lambda each: self._service.cap_for(each.event.by, pull))
         key, title = self._terms.key(pull, signal.event), f"{pull.title} (#{pull.number})"
         request = ApprovalRequest(commit=pull.head, key=key, author=pull.author, title=title, ref=pull.branch)
         return await self._approve(request, signal.event.by, pull, beneath)

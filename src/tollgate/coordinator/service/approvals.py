@@ -1,6 +1,7 @@
 """The requests that put a commit in the queue: approve, retry and revert."""
 
 import contextlib
+import math
 import secrets
 from collections.abc import Callable, Sequence, Set
 from dataclasses import dataclass
@@ -104,6 +105,9 @@ class Approvals:
         except ClassFull as full:
             self.places.keep_waiting(pull.number, full.name, request.commit)
             raise
+
+    def cap_for(self, approver: str, pull: Pull) -> float:
+        return member.cap if (member := self._classify(approver, pull)) else math.inf
 
     def _classify(
         self, approver: str, pull: Pull | None, also_known_as: frozenset[str] = frozenset()

@@ -26,7 +26,7 @@ class ServiceForForge:
         approvals, commands, queries, *_ = service
         # The last leader may have gone between one of the latest results and the telling of it.
         self._told = {*[*state.sides.ended][:-RECENT_RESULTS]}
-        self.approve_pull_request = approvals.approve_pull_request
+        self.approve_pull_request, self.cap_for = approvals.approve_pull_request, approvals.cap_for
         self.pulls_due, self.stop_waiting = approvals.places.pulls_due, approvals.places.stop_waiting
         self.withdraw, self.hold = commands.withdraw, commands.hold
         self.change, self.by_key, self.changes = queries.change, queries.by_key, queries.changes
