@@ -184,3 +184,5 @@ One is the backlog's limit of 1.4 runs a change, whose expected failure went, an
 - No test restores a backup that was taken while the job declared another kind.
 
 Of the new tests, I only looked for those that assert nothing or sleep for a fixed time, and found none. I ran the tests that I restored and six mutations, and not the whole suite.
+
+Two edits came after that reading, and have had no second reader. A spy in `coordinator/test_merges.py` passes on a new argument. And a story that leaves a pull request unreadable now gives the next story a new gate, as one that leaves a blind spell does. Without that, the gate rightly asked for a second request in a later story, whenever the two shared a process. No assertion changed.

@@ -84,10 +84,10 @@ def compared(monkeypatch):
             foreseen[planned.future] = expected
         return planned
 
-    def noting_merge(self, candidate, merged, **options):
+    def noting_merge(self, candidate, merged, *more, **options):
         if merged in foreseen:
             pairs.append((merged.tree, foreseen.pop(merged)))
-        note(self, candidate, merged, **options)
+        note(self, candidate, merged, *more, **options)
 
     async def comparing(self, onto, candidate):
         if candidate.void or candidate.broken or not self.main:

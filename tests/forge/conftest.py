@@ -1,6 +1,7 @@
 """`team` and `new_team` play a story on real Gitea, and again on the stand-in for GitHub."""
 
 import contextlib
+import json
 import shutil
 import sqlite3
 import time
@@ -97,8 +98,10 @@ def connected(request, tmp_path_factory):
 
 def has_had_a_blind_spell(team):
     with contextlib.closing(sqlite3.connect(f"file:{team.gate.folder}/store.sqlite?mode=ro", uri=True)) as db:
-        key = archive_key(f"forge/{team.forge}/progress/gaps")
-        return bool(db.execute("SELECT 1 FROM rows WHERE key = ?", [key]).fetchone())
+        keys = [archive_key(f"forge/{team.forge}/progress/{name}") for name in ("gaps", "heads")]
+        gaps, heads = (db.execute("SELECT value FROM rows WHERE key = ?", [key]).fetchone() for key in keys)
+    # A pull request whose commits it can't read counts as one too.
+    return bool(gaps or (heads and json.loads(heads[0]).get("unread")))
 
 
 @pytest.fixture
