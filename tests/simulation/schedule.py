@@ -67,7 +67,7 @@ class Simulation:
         # The first change of the queue, and since when.
         self._head = (0, 0.0)
         # For how much of that head's wait merging was paused.
-        self._paused_seconds = 0.0
+        self._paused_seconds = self._seconds_of_ended_pauses = 0.0
         self._old_leaders: list[Leader] = []
         # By build: how many shards its jobs had, whichever of them it runs.
         self._shards: dict[int, int] = {}
@@ -448,11 +448,12 @@ class Simulation:
         world, head = self.world, self.world.state.head
         if head is None or head.id != self._head[0]:
             self._head, self._paused_seconds = (head.id if head else 0, world.time), 0.0
-        waited = world.time - self._head[1]
+            self._seconds_of_ended_pauses = 0.0
         if world.gate.pauses.reason:
             self._paused_seconds += CALM_ROUND_SECONDS
         else:
-            waited -= self._paused_seconds
+            self._seconds_of_ended_pauses = self._paused_seconds
+        waited = world.time - self._head[1] - self._seconds_of_ended_pauses
         if head and (run := world.state.trend.run_seconds) and waited > (limit := max(4 * run, 60)):
             if waited < 51 * max(run, 30) and self._is_being_proved(head.id, since=world.now - limit):
                 return
