@@ -185,4 +185,4 @@ One is the backlog's limit of 1.4 runs a change, whose expected failure went, an
 
 Of the new tests, I only looked for those that assert nothing or sleep for a fixed time, and found none. I ran the tests that I restored and six mutations, and not the whole suite.
 
-Two edits came after that reading, and have had no second reader. A spy in `coordinator/test_merges.py` passes on a new argument. And a story that leaves a pull request unreadable now gives the next story a new gate, as one that leaves a blind spell does. Without that, the gate rightly asked for a second request in a later story, whenever the two shared a process. No assertion changed.
+Three edits came after that reading. Another model-run reader found that they lose no check. A spy in `coordinator/test_merges.py` passes on a new argument. And a story that leaves a pull request unreadable now gives the next story a new gate, as one that leaves a blind spell does. Without that, the gate rightly asked for a second request in a later story, whenever the two shared a process. The storms' check of stalls now leaves out a pause that has ended even while a second one lasts, as the gate and the runbook do. It had counted the first again.

@@ -94,6 +94,29 @@ The clear gains are the waits of `real-suite` and the runs of `peak`. The last t
 The worst day of `real-suite`, seed 110, went from 2.80 times the floor to 3.74. The queue stood still for three hours while one neighbour after another was suspected of a pair's failure.
 `benchmarks.wrong_verdicts --pool 300 --order default` found 7 failing first verdicts in 16,000 good suspects at each commit, and none was left failed.
 
+### A later check found `outages` worse
+
+`outages` was not among the days above. These are seeds 39001 to 39010, on the commits before and after this work and the five features. Each is the median day's p99 ÷ floor, with the worst in brackets, and its runs per change.
+
+| Day | 47b17c51 | 804eaeee |
+| --- | --- | --- |
+| `field` | 1.07 (1.47), 2.24 | 1.13 (1.46), 2.14 |
+| `real-going` | 1.22 (1.81), 2.30 | 1.18 (1.79), 2.16 |
+| `field-thaw` | 1.42 (1.69), 2.15 | 1.46 (1.68), 2.15 |
+| `outages` | 1.22 (1.70), 3.02 | **1.43 (3.23)**, 2.87 |
+| `real-many` | 1.66 (2.14), 3.35 | **1.90 (3.88)**, 3.51 |
+
+That run cut off the worst day of `real-many`, so its figure is from a run at e965c55c. Four days of `outages` are now over twice their floor, where none was. I played them again to find the cause:
+
+| Seed | 47b17c51 | Just before f24e3321 | f24e3321 | The same without its edits of `policy/` |
+| --- | --- | --- | --- | --- |
+| 39001 | 1.29 | 2.06 | 2.38 | 2.33 |
+| 39002 | 1.12 | 1.12 | 2.42 | 1.14 |
+| 39005 | 1.24 | Not played | Not played | 2.40 |
+| 39007 | 1.12 | 1.12 | 2.97 | 1.12 |
+
+So two of them come from the edits of `policy/`, which gather larger batches of scouts. Seed 39001 was slow before those. The next thing to try there is to undo the archive's keeping of failed controls, 5503a3ee, in an experiment, since that makes more vetoes last. That is a guess, and nothing has been changed yet.
+
 ## The sweep
 
 Seeds 12001 to 14000 were played at 034e6089, and three days were bad. Each looked the same at 33ca0f5e, and none is mended.
