@@ -20,7 +20,7 @@ from tests.git.rig import Host
 from tollgate.base.config import Job
 from tollgate.git.every_file import EveryFile, Made
 from tollgate.git.reader import ObjectReader
-from tollgate.worker.checkout.made_base import MadeObjects, MadeStore
+from tollgate.worker.checkout.git_dir import MadeObjects, MadeStore
 
 ROUNDS = 10
 

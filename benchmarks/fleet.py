@@ -27,14 +27,13 @@ from tollgate.base.config import Cluster, Config, Job, Repo, Security
 from tollgate.cli.output import print_json
 from tollgate.coordinator.main import NEVER
 from tollgate.core.effects import Dispatch
+from tollgate.core.health.hangs import UNLEARNT, HangLimit
 from tollgate.core.model import Build, Seat
-from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit
 from tollgate.local.ports import reserve_url
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.pool import Pool
-from tollgate.protocol.connection import Connection
-from tollgate.protocol.greeting import greet_cell
-from tollgate.protocol.messages import MACHINE_PATH, Ailing, Forward, Order, Report, Start
+from tollgate.protocol.connection import Connection, greet_cell
+from tollgate.protocol.messages import MACHINE_PATH, Ailing, Forward, Report, Start, WorkerCommand
 from tollgate.runtime.net import client_session, serve
 from tollgate.runtime.process import log_to_stderr
 from tollgate.runtime.tasks import all_of
@@ -190,7 +189,7 @@ def idle(machines: int, count: int, nodes_per_process: int, cells: int, seconds:
 
 async def obedient_machines(config: Config, numbers: range, count: int) -> None:
     cells, header = [*config.cluster.cells.values()], Tokens(config.security.tokens_dir).header("worker")
-    messages, orders = msgspec.msgpack.Decoder(Forward | Ailing), msgspec.msgpack.Decoder(Order)
+    messages, orders = msgspec.msgpack.Decoder(Forward | Ailing), msgspec.msgpack.Decoder(WorkerCommand)
 
     async def attach(machine: str, cell: str) -> None:
         url, query = cell + MACHINE_PATH, {"machine": machine}
@@ -200,7 +199,7 @@ async def obedient_machines(config: Config, numbers: range, count: int) -> None:
 
         def obey(message: Forward | Ailing) -> None:
             if isinstance(message, Forward):
-                held = order.held if isinstance(order := orders.decode(message.order), Start) else None
+                held = order.held if isinstance(order := orders.decode(message.command), Start) else None
                 link.send(replace(blank, worker=message.worker, serial=next(serials), held=held))
 
         for node in range(count):

@@ -37,8 +37,8 @@ from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
 from tollgate.local.processes import with_descendants
 from tollgate.store import layout
+from tollgate.store.backend import prefix_of
 from tollgate.store.connect import open_backend
-from tollgate.store.prefixed import prefix_of
 
 MAINS_PART = 0.8
 MACHINES = 20

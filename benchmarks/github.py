@@ -24,7 +24,7 @@ from tests.forge.github.server import GitHubServer
 from tests.forge.github.team import checks_rule, reviews_rule
 from tollgate.api.client import Client
 from tollgate.base.config import GITHUB_PUSHES_PER_MINUTE, Config, GitHub, Job, Repo, Security
-from tollgate.core.landings import MAX_ON_GITHUB
+from tollgate.core.landing.landings import MAX_ON_GITHUB
 from tollgate.forge.registry import open_forge
 from tollgate.lab.bench.clock import Clock
 from tollgate.lab.bench.fake_job import write_script

@@ -35,6 +35,7 @@ class Case(NamedTuple):
     # Fields of `Tuning`, with their values.
     settings: tuple[tuple[str, Any], ...] = ()
     thin: bool = False
+    confirm_first: bool = False
     squash: bool = False
     rough: bool = False
     # The job declares that it runs every test.
@@ -88,7 +89,7 @@ def with_new_leaders(workload: Workload, *minutes: float) -> Workload:
 
 def simulation_of(case: Case, make_policy: MakePolicy | None = None) -> Simulation:
     workload = with_new_leaders(workload_of(case), *(range(60, 360, 60) if case.rough else ()))
-    queue = Queue(policy=case.policy, thin_chain=case.thin)
+    queue = Queue(policy=case.policy, thin_chain=case.thin, confirm_first=case.confirm_first)
     usual = partial(Scouted, tuning=case.tuning) if case.policy == "scouted" else POLICIES[case.policy]
     config = sim_config(
         workload,

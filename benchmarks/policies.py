@@ -81,6 +81,7 @@ def main() -> None:
     "--set", "settings", multiple=True, callback=tunings, help="NAME=VALUE, for `scouted`'s Tuning."
 )
 @click.option("--thin", is_flag=True, help="Set `queue.thin_chain`.")
+@click.option("--confirm-first", is_flag=True, help="Set `queue.confirm_first`.")
 @click.option("--squash", is_flag=True)
 @declared_option
 @click.option("--rerun-lost-shards", is_flag=True, help="Set that key of the job.")

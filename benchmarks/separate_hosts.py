@@ -19,6 +19,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 
 import aiohttp
@@ -33,7 +34,7 @@ from benchmarks import host_usage
 from benchmarks.real_day import MOST_NODES_PER_PROCESS, cut_to_size, in_whole_machines, print_day
 from benchmarks.shell_job import shell_job
 from tollgate.api.client import Client
-from tollgate.base.config import load_config
+from tollgate.base.config_file import load_config
 from tollgate.cli.bench import run_to_end, watching
 from tollgate.lab.bench.clock import Clock
 from tollgate.lab.bench.fake_job import Script
@@ -41,12 +42,12 @@ from tollgate.lab.bench.figures import Result
 from tollgate.lab.bench.repository import Repository
 from tollgate.lab.bench.run import Run, Target, Watcher, fake_job
 from tollgate.lab.workloads.catalog import load_workload
-from tollgate.lab.workloads.workload import Fault, Workload, read_workload, save_workload
+from tollgate.lab.workloads.workload import MINUTE, Fault, OutsidePush, Workload, read_workload, save_workload
 from tollgate.local import processes
 from tollgate.runtime.tokens import Tokens
 
 TOLLGATE = (sys.executable, "-m", "tollgate")
-CELLS_PER_HOST = 4
+PUSHED_FILES = 1000
 SAMPLE_SECONDS = 10
 PATH = click.Path(path_type=Path, resolve_path=True)
 
@@ -162,6 +163,16 @@ class Host:
                 await asyncio.sleep(SAMPLE_SECONDS)
 
 
+def with_pushes(workload: Workload, minutes: Sequence[float]) -> Workload:
+    """Each push edits one file in each of the last folders, where few changes conflict with it."""
+    folders = range(workload.header.components)[-PUSHED_FILES:]
+    edits = tuple((folder, 0, 0) for folder in folders)
+    pushes = (
+        OutsidePush(at=at * MINUTE, id=f"storm{number}", edits=edits) for number, at in enumerate(minutes)
+    )
+    return Workload(workload.header, tuple(sorted((*workload.events, *pushes), key=lambda each: each.at)))
+
+
 @click.group(help=__doc__)
 def main() -> None:
     pass
@@ -176,24 +187,42 @@ def main() -> None:
 @click.option("--lean", is_flag=True, help="Make the files that nobody edits alike, to save room.")
 @click.option("--driver", required=True, help="The host of the origin and the load.")
 @click.option("--gates", required=True, help="Three hosts, each for a coordinator and a store member.")
-@click.option("--cells", required=True, help=f"Hosts, each for {CELLS_PER_HOST} cells.")
+@click.option("--cells", required=True, help="Hosts for the cells.")
+@click.option("--cells-per-host", default=4, show_default=True)
 @click.option("--workers", required=True, help="Hosts for the worker machines.")
 @click.option("--machines", default=80, show_default=True, help="Each has its own copy of the trees.")
 @click.option("--files", type=int, help="Add directories that nobody edits, up to this many files.")
 @click.option("--pool", type=int, help="So many workers in all, in place of the workload's.")
 @click.option("--real-jobs", is_flag=True, help="Check each tree out, and run a sealed shell job in it.")
+@click.option("--push-at", type=float, multiple=True, help="A minute at which a push voids every build.")
 def plan(
-    folder, name, seed, minutes, speed, lean, driver, gates, cells, workers, machines, files, pool, real_jobs
+    folder,
+    name,
+    seed,
+    minutes,
+    speed,
+    lean,
+    driver,
+    gates,
+    cells,
+    cells_per_host,
+    workers,
+    machines,
+    files,
+    pool,
+    real_jobs,
+    push_at,
 ) -> None:
     """Write the folder that describes the day and its gate."""
     workload = in_whole_machines(cut_to_size(load_workload(name, seed), minutes, files, None), machines)
+    workload = with_pushes(workload, push_at)
     if pool:
         workload = Workload(replace(workload.header, workers=pool), workload.events)
     script = f"http://{driver}:7440/script"
     job = shell_job(workload, speed) if real_jobs else fake_job(workload.header, script, speed)
     if others := {fault.target for fault in workload.outages} - {"machine", "leader"}:
         raise click.UsageError(f"only machines and the leader can be struck here, not {', '.join(others)}")
-    ports = ",".join(f"{host}:{7410 + at}" for at in range(CELLS_PER_HOST) for host in cells.split(","))
+    ports = ",".join(f"{host}:{7410 + at}" for at in range(cells_per_host) for host in cells.split(","))
     options = {"dir": folder, "repo": f"http://{driver}:7430/origin.git", "job": "true"}
     options |= {"coordinators": gates, "stores": gates, "cells": ports}
     init = [*TOLLGATE, "init", "--tls", *(f"--{option}={value}" for option, value in options.items())]

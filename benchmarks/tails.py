@@ -23,7 +23,7 @@ from benchmarks.policies import tunings
 from tollgate.cli.options import declared_option
 from tollgate.core import records as r
 from tollgate.core.model import Build, Change
-from tollgate.core.trend import worker_seconds
+from tollgate.core.progress.trend import worker_seconds
 from tollgate.lab.workloads.floor import ideal_waits
 from tollgate.policy.scouted import futures
 from tollgate.policy.scouted.line import Entry, Line

@@ -128,6 +128,14 @@ def real(folder, speed, usage) -> None:
     if ran := evidence.read_ran([folder, *filter(None, [usage])]):
         delays["Its start to each job's start"] = list(day.preparations(ran))
     _print(("Real seconds", *QUANTILES), ([name, *_spread(values)] for name, values in delays.items()))
+    if ran:
+        began, _ = day.span(0)
+        rows = (
+            [f"{each.stopped_jobs} jobs, at {each.at - began:.0f} s", *_spread(each.restarts)]
+            for each in day.storms(ran)
+            if each.restarts
+        )
+        _print(("A storm: real seconds until as many jobs run again", *QUANTILES), rows)
     if usage:
         header = ("Host, until 90% had ended", "Computing", "Network", "Disk", "Stolen", "Idle")
         _print(

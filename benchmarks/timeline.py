@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import accumulate, pairwise
 
@@ -21,6 +21,7 @@ BEHIND = {
 }
 FIRST = "First in the queue, until the verdict"
 PHASES = (LINE, DISPATCH, AGAIN, RUN, *BEHIND.values(), FIRST)
+STORM_SECONDS = 2
 
 
 @dataclass(slots=True)
@@ -31,6 +32,8 @@ class _Build:
     started_at: float | None = None
     ended_at: float | None = None
     workers: int = 0
+    # It was cancelled or lost, so its workers were freed before their time.
+    is_dropped: bool = False
     # When each of its shards that reported did.
     freed_at: list[float] = field(default_factory=list)
 
@@ -41,6 +44,14 @@ class _Ending:
     approved_at: float
     state: str
     build: _Build | None
+
+
+@dataclass(slots=True)
+class Storm:
+    at: float
+    stopped_jobs: int
+    # The seconds until each of as many new jobs was running in its checkout.
+    restarts: list[float]
 
 
 class Timeline:
@@ -73,6 +84,7 @@ class Timeline:
             case r.BuildEnded():
                 build = self._builds[record.build]
                 build.ended_at = record.at
+                build.is_dropped = record.state in ("cancelled", "lost")
                 build.label += f", {record.state}" * (build.label == "chain")
             case r.LandingIntended():
                 self._intents[record.landing.id] = record.at, record.landing
@@ -150,6 +162,22 @@ class Timeline:
         for line in ran:
             if line.event == "start" and (build := self._builds.get(line.build)) and build.started_at:
                 yield line.at - build.started_at
+
+    def storms(self, ran: Sequence[Ran]) -> Iterator[Storm]:
+        """Each time that builds on a third of the pool or more ended with no result, at nearly one moment."""
+        pool = len({line.worker for line in ran})
+        starts = sorted((line.at, line.build) for line in ran if line.event == "start")
+        dropped = sorted((each.ended_at, each.workers) for each in self._builds.values() if each.is_dropped)
+        groups: list[list[tuple[float, int]]] = []
+        for at, workers in dropped:
+            if not groups or at - groups[-1][0][0] > STORM_SECONDS:
+                groups.append([])
+            groups[-1].append((at, workers))
+        for group in groups:
+            began, jobs = group[0][0], sum(workers for _, workers in group)
+            if 3 * jobs >= pool:
+                new = [at - began for at, build in starts if self._builds[build].planned_at >= began]
+                yield Storm(began, jobs, new[:jobs])
 
     def span(self, share: float) -> tuple[float, float]:
         """From the first approval until this share of the changes had ended."""

@@ -16,7 +16,7 @@ from tollgate.local.cluster import LocalCluster
 from tollgate.local.layout import machine_dir
 from tollgate.local.ports import reserve_ports
 from tollgate.worker.cache.folder import object_ids
-from tollgate.worker.quarters import CACHE
+from tollgate.worker.gate_folders import CACHE
 
 KINDS = ("trees", "streams")
 

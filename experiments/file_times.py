@@ -14,7 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from benchmarks.checkout_cost import clocks, texts
-from tollgate.worker.checkout.clone_times import IndexedFiles
+from tollgate.worker.checkout.file_times import IndexedFiles
 
 MAKEFILE = "early: middle\n\t@echo stale\n../built: middle\n\t@echo stale\nomega: middle\n\t@echo stale\n"
 NAMES = ("early", "middle", "omega")

@@ -1,5 +1,7 @@
 # What a backlog costs on real processes
 
+**Superseded** by [where-the-time-goes](where-the-time-goes.md). These figures are of the policy of 0.3.0. [Performance](../docs/performance.md) has today's.
+
 ## The problem
 
 On `hard`, seed 18, real processes had a p99 of 262 minutes, where the simulator had 220 ([rebuilt-policy-on-processes.md](rebuilt-policy-on-processes.md)).

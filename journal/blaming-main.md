@@ -1,5 +1,7 @@
 # A verdict needs a control
 
+**Superseded** by [controls](controls.md) and [one-rule](one-rule.md). A verdict still needs a passing build without the change, but no longer just any.
+
 ## Problem
 
 When main is red, nobody may be blamed. A bad push from outside is the easy case, since the gate sees main move. The

@@ -20,7 +20,7 @@ On Gitea, [a date that nothing explains](bugs/new-cancel-erased-unseen.md) count
 
 ## How often people are asked
 
-`python -m benchmarks.blind_spells` runs the gate's own readers and rules against a forge in memory that forgets as Gitea does. It has 350 pull requests an hour. Their habits are guesses: half begin with
+`python -m experiments.blind_spells` runs the gate's own readers and rules against a forge in memory that forgets as Gitea does. It has 350 pull requests an hour. Their habits are guesses: half begin with
 two commits, a commit waits 30 minutes for its push, each gets two more pushes of which 30% are forced, and half get a comment during their hour in the queue. Each row is one seed.
 
 | Rule | Outage | Outages | Hidden logs | Asked about a commit, for each outage | Approved ones asked again |

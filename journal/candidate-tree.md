@@ -2,7 +2,7 @@
 
 ## Problem
 
-Promises 1, 3 and 4 all ask one question: is this build's prefix exactly what landed? The requirements add that an equal tree
+Promises 1, 3 and 4 all ask one question: is this build's prefix exactly what landed? The gate also promises that an equal tree
 reached another way does not count, and the default policy builds many prefixes at once: the chain, suspects beside it,
 and scouts.
 

@@ -186,3 +186,53 @@ One is the backlog's limit of 1.4 runs a change, whose expected failure went, an
 Of the new tests, I only looked for those that assert nothing or sleep for a fixed time, and found none. I ran the tests that I restored and six mutations, and not the whole suite.
 
 Three edits came after that reading. Another model-run reader found that they lose no check. A spy in `coordinator/test_merges.py` passes on a new argument. And a story that leaves a pull request unreadable now gives the next story a new gate, as one that leaves a blind spell does. Without that, the gate rightly asked for a second request in a later story, whenever the two shared a process. The storms' check of stalls now leaves out a pause that has ended even while a second one lasts, as the gate and the runbook do. It had counted the first again.
+
+## The fourth reading: the whole release again, and the last moves
+
+A second, model-run reader, who wrote none of this work, read up to 889858a5. This is its account.
+
+I compared the test functions of 5a053da7 with today's by their syntax trees. At 75f0fe5f, 280 of 3,392 had no like successor, and 264 had lost or changed an assertion or a mark. Of 1,005 mutations, 99 had gone by name at 804eaeee, and six more since.
+
+- **I read myself** each changed assertion and mark, up to its first 170 characters, and the changed numbers in the seeded tests. I read about 35 of the deleted tests, most of which the rows above do not name, and the names of all deleted mutations. Since 804eaeee I read every edit of the tests, the referee, the audit and the independent check, apart from imports, comments and new files.
+- **I took from the earlier readings** that the files about debts, ladders, watches and mixed pools went with their features, and their account of the helpers and referees before 804eaeee.
+
+### Restored
+
+| What had been lost | Where it is now | Result |
+| --- | --- | --- |
+| Under `selects_tests`, a search for a partner shows the change's file on a main that has the same edit. | `coordinator/test_diffs.py` | **It failed.** The probe's diff was empty, so it passed with no tests, and could have named the wrong partner. No verdict rests on a probe. I fixed it, and nobody else has read that fix. |
+| The audit lists old proofs as unchecked, and only written stories showed what it still checks. | `upgrade/test_old_audits.py` doctors each landing's tree and each failure's prefix in what all six releases wrote. | It catches every one. |
+| The audit takes no control that ran only some shards. The test went with the ladders. | `audit/test_proofs.py` | It holds. |
+| The mutation for a test that fails before its build ends | `mutations/verdicts.py` | A test notices it. |
+
+I also ran 48 mutations, among them those whose form the last moves had changed. No test noticed "only a whole pass proves a machine", which now has a story. Nothing tested the core's own refusal of a tree that lacks passes, in 0.6.0 either, so that has one too.
+**Nearly 100 mutations have no recorded test that notices them.** I ran none of those to its end. For the core's refusal of a tree that the host refuses, I stopped after six minutes in which no story had noticed.
+
+### Looser
+
+| What | How | Judgement |
+| --- | --- | --- |
+| The audit checked the controls of releases 0.3.0 to 0.5.0, and the counts of 0.6.0's ladders. | It lists them as unchecked. | Accepted. The four deleted stories about controls have successors for today's proof. |
+| A lock in the home or in `/tmp` kept another job out. | It does so only in a listed folder, or for a job that is not sealed. The first reading called that kept. | **By default a broken change can land.** It is in the known issues now. |
+| A pass from before an upgrade landed, and running builds went on. | Both are built again. | Accepted. The changelog says so. |
+| A storm gave up after 300 s without progress. | It waits for up to a run or an hour, if only proofs that have each wasted two builds are left. | Accepted, since the queue keeps the old limit. The new one comes from the gate's own numbers. |
+| Eleven benchmarks had a smallest run. | They are experiments, which nothing runs. I did not run them. | Accepted. Those runs judged no speed, but one was the only replay of a real history. |
+
+### Accepted
+
+| What | Why no check is lost |
+| --- | --- |
+| Two expected failures about a restore now demand every file, and not the old base. | Every file includes all that the old base showed. The case whose backup has the landing still demands the exact diff, and a fourth case is new. |
+| The tests of a store's first origin and machine, and of who dismissed a review | The earlier readings do not name them. Those facts are no longer stored. An admin now confirms such a store, and a person answers such a question. |
+| The audit counts a backup's failures towards a pending verdict. | Only those of the same tree, jobs and quarantines count, and two doctored records are caught. |
+| The independent check excuses a late overturn, skips two checks on a team's own CI, and promotes a fix as urgent. | The first two apply only to new stories. The third follows the manual, since a plain promotion stays behind an urgent change. |
+
+The rewrite of the promises since 08a47a3b drops and weakens nothing. Two open bugs have left the known issues since then: the base that a restore forgot is fixed, and the three failing storms were faults of the harness.
+
+### The copies of outside checks
+
+I read their edits, and ran none of them.
+
+- The checker of histories is as strict, except where 0.7.0 changed a promise. One edit excused any status without a main, and was narrowed after I had questioned it. Another drops a job's line that lacks its time, which could also drop the evidence of a breach. Its short rule does not check that the eight failures are the first eight, nor the vetoes by an outage or by main's controls.
+- The check of a rolling upgrade is as strict, except that running builds are now lost.
+- The cases' edits for sealed jobs and late requests are as strict. **Four cases are weaker.** Those of bugs 8 and 171 apply the remedy, so they do not show that the default is right. That of bug 149 accepts a failure which is overturned, and that of bug 133 passes on fewer queries than a breach takes. The case of bug 101 no longer shows anything, and that of bug 201 tests an old manual's recipe.

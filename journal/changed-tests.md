@@ -1,5 +1,7 @@
 # Checking the tests that the fixes changed
 
+**Partly superseded** by [changed-tests-0.7.0](changed-tests-0.7.0.md). This covers the releases up to 0.6.0. Many of these tests have since gone with their features.
+
 What follows is the checker's own account, and not the authors'.
 
 An independent, model-run checker read the changes to existing tests, the simulator's referee, the audit and the independent check. It also ran each adapted script once on 0.3.0, and each still showed its bug.
@@ -658,3 +660,14 @@ A model-run reviewer who did not write them read these changes, and accepts them
 | `test_nor_has_one_that_runs_out_for_an_instant_and_says_nothing` is gone, and the expected failure `test_a_silent_want_of_room_fails_no_change` runs with isolation again. | Its fix [held the queue](bugs/new-short-temporary-folder.md). |
 | `test_a_script_that_may_read_a_new_variable_does_not_run_without_it` must pass with one shard, and is a strict expected failure with two. | Both a shared id and one for each shard [landed a broken change](bugs/new-old-worker-repeats-run.md). |
 | `test_a_job_passes_though_it_signals_its_group_from_a_namespace_that_it_made` is a strict expected failure under root. | Its fix [landed a broken change](bugs/new-own-signal-taken-for-outsiders.md). |
+
+## Old rules of verdicts
+
+[The fourth reading of 0.7.0](changed-tests-0.7.0.md#the-fourth-reading-the-whole-release-again-and-the-last-moves) accepts these changes. See [the core's layout](core-layout.md#old-rules).
+
+| Change | Why |
+| --- | --- |
+| `tests/audit/test_ladders.py` is gone, with its six mutations, five doctored stories of old proofs in `test_checks.py`, and four of 0.6.0's ladders in `test_proofs.py`. | The audit lists those proofs as unchecked. New tests demand that it does, that it catches an old failure on a wrong prefix and a control that failed, and that today's verdict can't evade its counts by citing a ladder. |
+| Two honest stories of the audit expect their old-style verdicts among the unchecked. | They expected nothing there. |
+| `test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day` is now `test_a_term_that_recorded_no_numbers_always_gets_the_same`. Two switches have left its list, and four numbers are today's. | It still compares every field. `tests/upgrade/test_open_proofs.py` checks the restart that makes this safe. |
+| The simulation's check of foreseen endings no longer allows `times_reached` to differ. | Stricter, since that field is gone. |

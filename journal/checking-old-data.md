@@ -1,5 +1,7 @@
 # Checking that 0.4.0's data means what it meant
 
+**Partly superseded** by [format-7](format-7.md). The scenes that old releases wrote are still tested. The upgrade now begins every open proof again, so no ladder needs the dates.
+
 ## The problem
 
 Format 5 changed how pauses are stored, how a verdict is proved, and which squashed children may land. The only data of format 4 in the tests came from

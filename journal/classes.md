@@ -2,7 +2,7 @@
 
 The queue is first come, first served. On the lab's `swarm` day, agents offer 3,300 changes an hour to a pool that clears about 1,040, and people send 350. People's median wait passes two hours, and grows for as long as the flood lasts.
 
-Each class now has a cap on its queued changes, and the excess is not acknowledged. The [manual](../docs/classes.md) says how it behaves. Letting people pass agents inside the queue was ruled out, since it would weaken promise 2 and void builds.
+Each class now has a cap on its queued changes, and the excess is not acknowledged. The [manual](../docs/operate/classes.md) says how it behaves. Letting people pass agents inside the queue was ruled out, since it would weaken promise 2 and void builds.
 
 ## The cap
 

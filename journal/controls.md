@@ -1,5 +1,7 @@
 # Controls
 
+**Partly superseded** by [one-rule](one-rule.md), [three-kinds-of-job](three-kinds-of-job.md) and [outages](outages.md). A control is still a build of the suspect's exact prefix. The rule of a verdict, the stand-in files and the excusing of outages have all changed.
+
 This replaces the rule in [blaming-main](blaming-main.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # What the fixes of 0.4.0 cost on real processes
 
+**Superseded** by [verdict-first](verdict-first.md). The proof that caused these waits has been replaced.
+
 `benchmarks/real_day.py field --seed 9101 --minutes 25 --speed 120` played 118 changes on a local cluster with etcd and fake jobs. Release 0.3.0 and commit 49e753f ran alternately, three times each, on an otherwise idle machine with 32 AMD EPYC cores.
 The seed was new. One real second stands for two minutes of waiting. Each cell has all three runs.
 

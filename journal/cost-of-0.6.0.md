@@ -1,5 +1,7 @@
 # What the fixes of 0.6.0 cost
 
+**Superseded** by [verdict-first](verdict-first.md). The proof that caused these waits no longer holds up the queue.
+
 [Performance](../docs/performance.md) has both releases on the same seeds. On an ordinary day the p99 wait rose by about 45% under default settings, and `runs_all_tests` no longer shortens it.
 An outside trial had led us to expect about 110 minutes. It kept a printed name as the first failure, which [the rule](one-rule.md) does not allow.
 

@@ -1,6 +1,6 @@
 # What a ladder costs, and what ladders can share
 
-Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+**Superseded** by [one-rule](one-rule.md) and [verdict-first](verdict-first.md). The gate has made no ladders since 0.7.0.
 
     python -m benchmarks.proof_cost target outages spot --seeds 1-6 --trace 3
 

@@ -1,5 +1,7 @@
 # Scouting by what builds really reached
 
+**Superseded** by [hunts](hunts.md). This is the policy that weighed blame over the whole queue, which is kept in `experiments/whole_queue_blame/`.
+
 The problem: 0.2.0 was near the floor on ordinary days, and far behind on hard ones. An outside study (not my figures) gave 2.8 times the floor on `hard`, with 10 of 24
 days unfinished. My own run of seeds 1-4 agreed: two days did not finish in 180 s of processor time, and the others had 1.21 and 2.18.
 

@@ -1,5 +1,7 @@
 # Keeping a queue of thousands from starting again
 
+**Partly superseded** by [verdict-first](verdict-first.md) and [large-days](large-days.md). The ladders and their shared controls are gone, so the waits and costs here are out of date.
+
 ## The problem
 
 On `target`, seeds 1 to 5, the median wait was 1.65 times the floor, at 2.15 runs a change. A backlog of 10,000 ended 3,280 changes an hour. [The policy's entry](hunts.md) blamed late withdrawals.

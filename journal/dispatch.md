@@ -1,6 +1,6 @@
 # Starting builds thousands of changes deep
 
-This describes c31975ca. [Merges and packs have since left the leader's thread](sidecars.md).
+**Partly superseded** by [sidecars](sidecars.md) and [three-kinds-of-job](three-kinds-of-job.md). This describes c31975ca. Merges and packs have since left the leader's thread, and the search for hidden paths is gone.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # The origin keeps every ending
 
+**Partly superseded** by [restores](restores.md) and [shared-pushes](shared-pushes.md). The origin still keeps every ending. A read now shows a change as queued until then, and pins share a landing's push.
+
 ## Problem
 
 In 0.1.0 a restore knew only pins and trailers. A missing pin meant "ended somehow", so a failed change came back as withdrawn, and one approved

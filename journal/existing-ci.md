@@ -1,5 +1,7 @@
 # Running builds on a team's own CI
 
+**Partly superseded** by [three-kinds-of-job](three-kinds-of-job.md) and [one-rule](one-rule.md). The design still holds. A CI now declares how it chooses its tests, as a job does, and no proof has witnesses.
+
 ## The problem
 
 An outside study tried 0.4.0 as a large company would, and could not adopt it: the gate replaced their CI, where other queues drive it. Its two bridges, written as jobs, showed what goes wrong. These figures are the study's, and were not measured here.

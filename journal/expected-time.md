@@ -1,5 +1,7 @@
 # The expected time is a range, learnt from how wrong recent guesses were
 
+**Superseded** by [expected-time-margins](expected-time-margins.md). The range no longer comes from learnt factors.
+
 ## The problem
 
 The gate gave one time: when the change's own build would end if nothing failed. For an overdue build that was "any moment", for as

@@ -1,6 +1,6 @@
 # A new leader loads the state; standbys don't follow the log
 
-Standbys have [followed the log](overload.md) since the state grew ten times as large.
+**Partly superseded** by [overload](overload.md). Standbys have followed the log since the state grew ten times as large.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Jobs that bind a fixed port
 
+**Superseded** by [sealed-jobs](sealed-jobs.md) and [alone-on-a-host](alone-on-a-host.md). A job now has a network of its own, or has its host to itself.
+
 ## The problem
 
 Jobs share the machine's network, so that they can use its database or cache. A suite that binds one fixed port then fails whenever a

@@ -1,5 +1,7 @@
 # The forge bridge reads facts, and keeps none
 
+**Partly superseded** by [whose-commit](whose-commit.md). The bridge now does remember whose commit is whose, and which requests are spent.
+
 ## The problem
 
 A pull request and the queue must agree though webhooks are lost, repeated or late, and though the leader can die
@@ -105,7 +107,7 @@ Another check, that a late `/cancel` inside a top is not confirmed, has no test 
 
 ## What a pull request cost before the work on GitHub's points
 
-These are three runs of `python -m benchmarks.pull_requests --count 6` on 32 AMD EPYC cores, with a job that takes no time.
+These are three runs of `python -m experiments.pull_requests --count 6` on 32 AMD EPYC cores, with a job that takes no time.
 Each pull request is pushed to once. GitHub is a stand-in with guessed delays.
 
 | | Gitea 1.25 on loopback | GitHub's stand-in |

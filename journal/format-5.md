@@ -1,5 +1,7 @@
 # Stored format 5
 
+**Partly superseded** by [format-6](format-6.md) and [format-7](format-7.md). Such data still opens, but the gate writes format 7, and there is no roll-back.
+
 ## The problem
 
 Release 0.5.0 stores much that 0.4.0 did not: proofs by ladders, pushes that hold failures, builds on a team's CI, pauses with ids and times, and several gates. Data of formats 1 to 4 must open whole, and a coordinator of 0.4.0 must not lead on records that it would misread.

@@ -1,5 +1,7 @@
 # Stored format 6
 
+**Partly superseded** by [format-7](format-7.md). Such data still opens, but the gate writes format 7, and there is no roll-back.
+
 ## The problem
 
 The fixes of 0.6.0 change what a verdict and a landing need, and replay applies some of those rules. Data of formats 1 to 5 must open whole, and a coordinator of 0.5.0 must not lead on records that it would misread.
@@ -33,7 +35,7 @@ None of these was timed. They were weighed by what can go wrong.
 | Urgent parents, owners and told pauses | `taken_along` in `promoted` and `Change`, `Approval.author_address`, `Change.also_by`, `PauseChanged.holding` and `State.announced_kinds` |
 | Objections on a forge | `earliest`, `by_id`, `is_revoked` and `lifting` in a pull request's row, and the row `progress/past` |
 
-The origin gets only fields that 0.4.0 and 0.5.0 ignore, such as a failed change's `traits.patch`, `Fence.home`, `Freeze.key` and `Ending.purpose`. A new value in an old field is what [broke the roll-back](bugs/README.md#numbered-bugs-of-050) from 0.5.0 (bug 214).
+The origin gets only fields that 0.4.0 and 0.5.0 ignore, such as a failed change's `traits.patch`, `Fence.home`, `Freeze.key` and `Ending.purpose`. A new value in an old field is what [broke the roll-back](bugs/214-roll-back-after-ladder.md) from 0.5.0.
 Each coordinator's folder has `last-seen.json` and `mirror/first-origin`, which may be lost.
 
 ## What is left

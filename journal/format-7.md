@@ -20,7 +20,7 @@ None of these was timed. They were weighed by what can go wrong.
 | Steps between formats | Keep them in `apply` | The core then knows every format. | As it was |
 | | **Run `migrate.term.begin_format` just before an `elected` record** | The leader and every replay call it at the same point, so old records still replay on the state that they were written for. | Chosen |
 
-`migrate/` has the upgrade of snapshots, the steps between formats, the move of format 1's refs, and the decoder of old endings. It does not yet hold everything. The types still declare fields that only old records have, such as 0.5.0's witnesses, and the audit keeps its own rules for old proofs.
+`migrate/` has the upgrade of snapshots, the steps between formats, the move of format 1's refs, and the decoder of old endings. It does not yet hold everything. [The core's layout](core-layout.md#old-rules) says what is left outside it, and why the upgrade begins every open proof again.
 
 ## The fixtures
 
@@ -48,10 +48,10 @@ Format 6 was refused at first, as another gate's. Its fence says where the gate 
 | [Returns after a check](returns-after-a-check.md) | The forge's rows `return/ID`, `renewed` in a pull request's row, and keys that end in `~after-ID` |
 | [Restores](confirmed-restores.md) and [undated requests](undated-requests.md) | `RestoreMark.overwrote`, `HeldPause.is_restored`, and the rows `withdrawn/COMMIT` |
 | [The verdict first](verdict-first.md) | The records `upheld` and `lapsed`. `is_pending`, `failures` and `controls` of a rejection. The purposes `proof` and `proof_control`, and `Build.is_kept`. A change's `failed_early`, `upheld_by` and `lapsed`, an appeal's score, and their thresholds. An ending is written again when it is upheld. `State.ladders` is gone, and ladders' records replay as nothing. The origin has refs under `@failed/`. |
-| [Short outages](outages.md) | The purpose `canary`, `Build.in_outage`, `State.outage` and `outage_spans`. The threshold `early_failures` is 0 in old terms, which turns them off. |
+| [Short outages](outages.md) | The purpose `canary`, `Build.in_outage`, `State.outage` and `outage_spans`. The threshold `early_failures`. |
 | [A bounded store](bounded-store.md) | The row `moved`, and the origin's ref `@archive`, whose segments carry the format. A row that the store lacks may be there. The row `drains-serial` is shared by all gates, and is in no backup. |
 | [Admission](admission.md) | Version 3 of a pin's tag, which is compact for deep stacks |
-| [Promotions](three-kinds-of-job.md#a-promotion-keeps-the-base) | `Change.kept_base` |
+| [Promotions](three-kinds-of-job.md#a-promotion-keeps-the-base) | `Change.kept_base`. `Change.has_lost_base` stands in for it after a restore, and is in endings too. |
 | [Jobs from main](jobs-from-main.md) | The records `jobs_defined`, `jobs_forgotten` and `waived`. `jobs_file`, `job_rules` and `jobs` of `Configured`, `jobs` and `is_waived` of `Assembled`, `Conflicted.breaks_jobs_file`, and a build's `beside`. `State.job_sets` and `waivers`, `Change.waiver`, `Appeal.control_job`, the purpose `other_jobs`, and the reason and pause `jobs_file`. |
 | [Paths](jobs-by-paths.md) | The records `scoped` and `paths_declared`. `skipped` of a build and of an appeal, `Change.advice`, `PassesOwed.shards`, `Trend.shard_seconds` and `State.untested_shards`. |
 | [Side builds](side-builds.md) | Eight records whose names begin with `side_`, `State.sides` and `State.secret_names`. How many ended ones are kept is part of the format. |
@@ -63,7 +63,7 @@ Three texts have a meaning when they are read back, so rewording one needs a mig
 
 ## What went
 
-These are ignored when read: every field of debts, versions, traits and slow bases, the rows `owed/` and `barred-ids`, `first_origins` in the identity, `Home.machine`, `MainMoved.forced`, and `lifting` in a pull request's row.
+These are ignored when read: every field of debts, versions, traits and slow bases, the rows `owed/` and `barred-ids`, `first_origins` in the identity, `Home.machine`, `MainMoved.forced`, `Change.times_reached`, the thresholds `whole_results` and `outvoted_from`, and `lifting` in a pull request's row.
 An old log may replay to another doubt about main, since a red main now takes two failed rounds. The next test of main settles it.
 
-Changes that ended before format 7 have no row of passes or withdrawals. So their retries inherit no failures, and an undated request may bring them back.
+Changes that ended before format 7 have no row of passes or withdrawals. So their retries inherit no failures, unless the verdict came after the last snapshot, and an undated request may bring them back.

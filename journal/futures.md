@@ -1,5 +1,7 @@
 # Merging many futures
 
+**Partly superseded** by [sidecars](sidecars.md) and [hunts](hunts.md). Most merges now run in another process, for a policy that keeps one likely future.
+
 ## The problem
 
 A policy that tests changes in context merges each 20-40 times. `benchmarks/futures.py` (in commit 332c2bb) asks that of a real leader, with a stand-in policy, on

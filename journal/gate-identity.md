@@ -1,5 +1,7 @@
 # A gate has an identity, and a branch has its own refs
 
+**Partly superseded** by [restores](restores.md) and [confirmed-restores](confirmed-restores.md). The identity and the refs still hold. Pins are no longer renumbered, and a restored copy waits for an admin.
+
 ## Problem
 
 0.1.0 kept one fence and one set of pins for a whole repository, and read any fence that was ahead of its store as "I was restored". So a

@@ -1,6 +1,6 @@
 # Learning when a job is hung
 
-Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+**Partly superseded** by [one-rule](one-rule.md), [three-hangs](three-hangs.md) and [hung-main](hung-main.md). The gate still learns a limit, and takes it only for a symptom. The proof of a hang, and the limit for main, have changed.
 
 ## The problem
 

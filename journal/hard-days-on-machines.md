@@ -1,11 +1,13 @@
 # Hard days on separate machines
 
+**Superseded** by [where-the-time-goes](where-the-time-goes.md). These figures are of commit ef178b0. [Performance](../docs/performance.md) has today's.
+
 The aim was two `hard` days, one with an outage, within 15% of the simulator and with no violation. **At 60 times their speed it was missed.** The day with an outage
 was 22% over at p99. The other was 10% over at p99, but 52% at the median. At 30 times, the day with an outage was 8% under. No run broke a promise or failed a good change.
 
 ## Method
 
-All runs and simulations are of commit ef178b0, and each run was made once. [`tollgate bench`](../docs/lab.md#on-a-running-cluster) played 2,100 approvals on 100,000 files,
+All runs and simulations are of commit ef178b0, and each run was made once. [`tollgate bench`](../docs/design/lab.md#on-a-running-cluster) played 2,100 approvals on 100,000 files,
 with fake jobs, etcd and TLS, and audited the result without the workers' own logs. The simulator's figures are from `tollgate sim hard --seed S --json`.
 
 One machine of 8 cores held the origin and the load. Three of 8 cores each had a coordinator, a store member and two cells. Three of 2 cores each had 1,000 workers, in ten

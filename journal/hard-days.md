@@ -1,5 +1,7 @@
 # The rebuilt policy on fresh seeds
 
+**Superseded** by [hunts](hunts.md). This is the policy that weighed blame over the whole queue, which is kept in `experiments/whole_queue_blame/`.
+
 This is how the policy of [coverage](coverage.md) and [joint-causes](joint-causes.md) did on seeds 201 and up, which I did not tune on, and why it is the default
 though it misses most targets. Figures are simulated p99s as multiples of the floor: the median, and in brackets the worst.
 Those of 0.2.0 are from [its own measurements](measurements-0.2.0.md) on the same seeds, or, with a star, from an outside study on other seeds.

@@ -1,5 +1,7 @@
 # Ended changes leave the state
 
+**Partly superseded** by [bounded-store](bounded-store.md). Ended changes still leave the state this way, and the oldest now leave the store too.
+
 ## Problem
 
 With a million ended changes, start-up, memory and look-ups must stay within twice those of a new gate, and no verdict

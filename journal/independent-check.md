@@ -4,7 +4,7 @@
 
 `tollgate audit` reads the gate's own record, and was written beside the gate. A misreading of a promise that both
 share would pass, and so would a record that is consistent but untrue. So [`verification/`](../verification/README.md)
-was written from the requirements and the manual alone, without reading the core, the coordinator, the policies or the
+was written from the project's goals and the manual alone, without reading the core, the coordinator, the policies or the
 audit. It uses the API, git and the standard library. Its README lists the checks, and what it leaves out. There were 34 for 0.1.0, and
 [eight more](#the-second-round) for 0.2.0, and [five more](#the-third-round) for 0.3.0.
 
@@ -150,7 +150,7 @@ machines. The two commits differ only in when a coordinator collects garbage. Ru
 ## The second round
 
 0.1.0 passed all of the above, and then lost approvals, landed untested content and stopped for good in ways that no run had tried. No run
-had a second gate, a restore, a lost reply or a damaged cache, and no check bounded a time. The additions were written from the requirements and the
+had a second gate, a restore, a lost reply or a damaged cache, and no check bounded a time. The additions were written from the project's goals and the
 manual, by a model that wrote none of the gate. It read the API's field names, and other source only to explain what a run had shown.
 
 | question | choice | why not the alternative |

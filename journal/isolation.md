@@ -1,5 +1,7 @@
 # Isolating a job while leaving the machine as it is
 
+**Partly superseded** by [sealed-jobs](sealed-jobs.md). The sandbox still hides these things. A sealed job no longer shares the machine's network or its files.
+
 ## The problem
 
 Under `up`, a job could read the admin token and the origin's password, write the store and the cache, and push to the origin.

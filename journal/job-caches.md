@@ -26,7 +26,7 @@ Second builds were tried under real Go, npm, pip and uv, in `tests/worker/test_t
 
 ## Wrong guesses
 
-An independent, model-run tester found these.
+An independent, model-run tester found these. [A later reading](reading-against-documents-0.7.0.md) found more.
 
 - Maven also calls a copy from a `file:` repository in the tree a download. A second change then ran the first one's jar. The worker now reads the tree's `pom.xml` files for such repositories.
 - The first filter of logins deleted each line whose key held a word such as `token`. That lost npm's scope `@tokens`, and left Cargo invalid TOML. It now blanks only values, in each file's own syntax.

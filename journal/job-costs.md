@@ -1,5 +1,7 @@
 # What the fixes to jobs cost
 
+**Superseded** by [sealed-jobs](sealed-jobs.md). These are the costs of the sandbox of 0.4.0.
+
 `experiments/job_costs.py` ran three times on each of cfcd056 and bf4d696, alternately, as root on an idle AMD EPYC with 32 cores. Each range covers all runs.
 
 | | 0.3.0 | now | why |

@@ -1,6 +1,6 @@
 # A home whose changes end with the job
 
-Since 0.6.0 the worker [does not guess what a lock is](bugs/171-lock-in-the-home.md): any write in the private home makes a job run alone, unless it sets `locks_in_home = false`.
+**Partly superseded** by [sealed-jobs](sealed-jobs.md) and [job-caches](job-caches.md). A job's changes to its home still end with it. The worker no longer looks for locks there, and fewer caches last. In 0.6.0, [any write in the private home](bugs/171-lock-in-the-home.md) made a job run alone.
 
 The gate's git, ssh and Python read the account's home, and jobs could write it. [A list of protected names](isolation.md) kept missing some.
 

@@ -1,6 +1,6 @@
 # Killing a job, whatever happens to its worker
 
-In 0.6.0, and [no longer](signals.md), the reaper also [traced the job](bugs/168-status-0-after-a-signal.md), to see signals from outside.
+**Partly superseded** by [signals](signals.md) and [sealed-jobs](sealed-jobs.md). The reaper still kills a job this way. It no longer answers the job's calls, or [traces it](bugs/168-status-0-after-a-signal.md) as it did in 0.6.0.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Two ways for a job to escape the made base
 
+**Partly superseded** by [three-kinds-of-job](three-kinds-of-job.md). `TOLLGATE_TRUE_BASE` and `runs_all_tests` remain. The debts are gone, and each job now declares its own kind.
+
 ## The problem
 
 The gate can't see which tests a job chooses, so 0.4.0 treated every job as one that selects by its diff. It kept old bases, tracked what each change owed, and made

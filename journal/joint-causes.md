@@ -1,5 +1,7 @@
 # Choosing causes as a set
 
+**Superseded** by [hunts](hunts.md). This is the policy that weighed blame over the whole queue, which is kept in `experiments/whole_queue_blame/`.
+
 The problem: 0.2.0 explained each test's failures by one cause at a time. On hard days one test often has several culprits: a codemod's changes, or every compile
 error in a job that names none. Traces showed innocent changes left out of the chain, and culprits left in it.
 

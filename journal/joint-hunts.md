@@ -28,7 +28,7 @@ But a stopped shard wastes no worker time. So hidden breaks are no reason to hol
 | `clues.py` | For each failed test and each change, the chance of that test's failures if the change is to blame. The test's rate is unknown, so it is integrated out. |
 | `defects.py` | Keeps a list of defects. Each in turn is weighed against all clues, beside what the others explain. Each becomes one hunt. |
 | `sieves.py` | A hunt's probes hold random halves of the changes in doubt, so each failure gives one bit. Failed prefixes give only the logarithm of their number. |
-| `Round.is_wary` | The chain is thin, and starts at a chance of 0.5. A proof costs about 20 runs, and most were begun twice. |
+| `Round.settles_late` | The chain is thin, and starts at a chance of 0.5. A proof costs about 20 runs, and most were begun twice. |
 
 A queue of over 1,200 goes back to single hunts, since the tables have a cell for each build and change. So does a job whose defects prove to have one name each: `real-shuffled` is at its floor without this.
 

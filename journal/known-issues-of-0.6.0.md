@@ -2,7 +2,7 @@
 
 That release listed 72 open bugs, which an outside review numbered K1 to K72. The review added nine, U1 to U9. It found that the list kept growing because each fix inferred something from outside, and each inference erred both ways. So this release replaces guesses by rules, even where one needs an upgrade step.
 
-Of the 81, 43 are fixed, 10 now end in an overturned verdict, 10 are narrowed, 10 are assumptions, and 8 are open. "Overturned" means that the first verdict is still wrong, and undoes itself once the trouble ends. [Known issues](../docs/known-issues.md) also has the bugs that the new rules brought.
+Of the 81, 43 are fixed, 10 now end in an overturned verdict, 10 are narrowed, 10 are assumptions, and 8 are open. "Overturned" means that the first verdict is still wrong, and undoes itself once the trouble ends. [Known issues](../docs/reference/known-issues.md) also has the bugs that the new rules brought.
 
 | | Issue | Outcome | Note |
 | --- | --- | --- | --- |

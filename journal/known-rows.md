@@ -1,5 +1,7 @@
 # What became of the gaps in the records of 0.5.0
 
+**Partly superseded** by [known-issues-of-0.6.0](known-issues-of-0.6.0.md). The gaps that stayed open in 0.6.0 were taken up again.
+
 An outside review drew two overlapping lists from this project's own records: A1 to A112 from the bugs and the manual, and B1 to B53 from the design journal. The lists and their ids are not ours. The results are model-labelled.
 
 A row that belongs to a numbered bug has that bug's result, and was not always run by itself. "Limit, by reading" means that we found no broken promise, and ran nothing. 8 rows are unsettled.
@@ -78,5 +80,5 @@ A row that belongs to a numbered bug has that bug's result, and was not always r
 | A16, B39 | Does not show | One `bench` run queued 3,334 of 3,500 changes on 2,000 workers, with etcd, and 128 MiB of disk for each of two coordinators. The leader made way for a full disk five times. Every change ended, no build was lost, and the audit found no breach. Its repository was far smaller than the first run's, whose cause stays unproven. |
 | B38 | Open | [A burst over TLS crawls](bugs/new-burst-over-tls-crawls.md). |
 | B53 | Open | `wrong_verdicts --rule default --seconds 4 --first-seed 640000` played all 165 worlds of a large pool at commit a8895c9f, with 100 to 7,400 suspects each. No world of one or two outages failed a good change. Flapping failed 1 of 100 whose jobs hang, and 3 of 200 slower ones on a young gate. Flakes and a sick machine gave estimates of up to 920 a million. That is [the open bug of chance](bugs/146-small-pools-weak-proof.md), which no promise rules out. These samples are too small for the old bar, and the drawn days were not played again. |
-| A74, B43 | Unsettled | `benchmarks.pull_requests`, which has no sync to fall back on, queued and merged 50 approvals of 50 on a real Gitea on crowded cores. That is too few for a fault that showed once in 67 elsewhere. The stand-in for GitHub was not run again. |
+| A74, B43 | Unsettled | `experiments.pull_requests`, which has no sync to fall back on, queued and merged 50 approvals of 50 on a real Gitea on crowded cores. That is too few for a fault that showed once in 67 elsewhere. The stand-in for GitHub was not run again. |
 | A52 | Unsettled | It was seen once, with no known cause, and was not run again. |

@@ -1,5 +1,7 @@
 # Jobs that need a kind of machine
 
+**Partly superseded** by [one-protocol](one-protocol.md). Labels still work this way, but workers no longer report abilities beside them.
+
 ## The problem
 
 All workers counted as alike. In an outside study with one GPU machine in four, 9 of 15 builds failed, and were listed as flakes.

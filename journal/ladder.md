@@ -1,6 +1,6 @@
 # A ladder of overlapping builds proves a verdict
 
-Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+**Superseded** by [one-rule](one-rule.md) and [verdict-first](verdict-first.md). The gate has made no ladders since 0.7.0.
 
 This is the first design, for pools of 100 builds or more. [Later work](cost-of-a-proof.md) halved its cost, and brought it to pools of 40.
 

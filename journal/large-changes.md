@@ -5,7 +5,7 @@
 Approvals were fetched one batch at a time, so all waited behind 500 MB. Reading the code showed a second fault. The change's files went into
 the stream of packs, which then passed its limit. So the next pack opened a new stream and sent them again.
 
-`benchmarks/large_approval.py --unlisted --files 20000`, one run each, on 32 cores at a load of 11-33. Other approvals come three a second.
+`experiments/large_approval.py --unlisted --files 20000`, one run each, on 32 cores at a load of 11-33. Other approvals come three a second.
 
 | code | slowest other acknowledgement, s | slowest verdict of a change that lacks it, s | of one behind it, s |
 | --- | --- | --- | --- |

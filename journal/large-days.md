@@ -1,10 +1,12 @@
 # Waits and worker time at 1,000 and 4,000 approvals an hour
 
+**Partly superseded** by [timing-of-proofs](timing-of-proofs.md). The forecast that starts a proof's builds has been rewritten.
+
 The figures are simulated, with an undeclared job, and from one play of each seed. Seeds below 20 were tuned on. One late withdrawal moves a day's p99 by 30 minutes, and any edit redraws which builds flake. So the shares of worker time are surer than the waits.
 
 ## Problem
 
-With a hack that made proofs free, `scouted` was already near the floor, so it did not need the scale study's new policy.
+With a hack that made proofs free, `scouted` was already near the floor, so it did not need the new policy that an outside study had proposed.
 
 | Free proofs | p50 (floor), minutes | p99 (floor), minutes | Runs per change |
 | --- | --- | --- | --- |

@@ -1,5 +1,7 @@
 # Tracing the slowest 1%
 
+**Superseded** by [hunts](hunts.md). This is the policy that weighed blame over the whole queue, which is kept in `experiments/whole_queue_blame/`.
+
 The problem: the [rebuilt policy](hard-days.md) finished every hard day, but its ordinary days were slower than 0.2.0's. Tuning did not help, since one day's p99 is mostly noise.
 
 A day has about 2,400 changes, and 200 arrive in a run. So its p99 is set by its one worst event. For each of the slowest changes I found the build that held it, the dropout

@@ -1,5 +1,7 @@
 # Partners, other futures, and the rest of the tail
 
+**Partly superseded** by [verdict-first](verdict-first.md). The changes to the policy remain. The ladders are gone, so the waits here are out of date.
+
 ## The problem
 
 The [rebuilt policy](hunts.md) missed its aims for the p99 wait on every day whose tests keep their order. One event sets a day's p99, so tuning on that figure follows noise.

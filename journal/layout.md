@@ -1,5 +1,7 @@
 # Parting the coordinator by job
 
+**Partly superseded** by [confirmed-restores](confirmed-restores.md) and [format-7](format-7.md). The take-over has since been cut in two, old formats have a package of their own, and many of these files have been joined.
+
 ## Problem
 
 An outside review of 0.4.0's design found that a newcomer could change a plain landing, but not a restore. Its figures were not measured here.

@@ -1,5 +1,7 @@
 # The measurements of 0.2.0
 
+**Superseded** by [measurements-0.4.0](measurements-0.4.0.md). [Performance](../docs/performance.md) has today's figures.
+
 The manual of 0.2.0 carried these figures. They moved here because most are single runs on a busy machine, which record how a design
 behaved and are no guide for an operator. The commands run at commit 332c2bb, and pages that the text names are in `docs/` at that commit.
 Several of the benchmarks have since been removed.
@@ -104,7 +106,7 @@ To measure it, run `python -m benchmarks.policies table peak --policy classic --
 ## Real processes
 
 These are figures of real processes, with fake jobs unless a section says otherwise. The simulator's are above, and each figure's meaning is in
-[the manual](../docs/lab.md#the-figures). A cell lists every run. No run that finished broke a promise. All are of commits before the policy's last tuning, in 1f57735.
+[the manual](../docs/design/lab.md#the-figures). A cell lists every run. No run that finished broke a promise. All are of commits before the policy's last tuning, in 1f57735.
 
 The origin was `tollgate git`. A host that lists 10,000 branches on each push, or runs hooks for each ref, is slower: see [Git](#git).
 

@@ -1,5 +1,7 @@
 # The figures that release 0.4.0 published
 
+**Superseded** by [where-the-time-goes](where-the-time-goes.md). These are the figures of 0.4.0.
+
 These are kept as its manual gave them, for 35-minute runs, 4 workers a build and 3,000 workers. [Performance](../docs/performance.md) has today's.
 
 ## In the simulator
@@ -73,11 +75,11 @@ On the hard day, builds waited up to 8 s for merges, which take no time in the s
 | `real_suite.py`, with 60 queued | No wrong verdict, at 2.35 runs per change. The median wait was 1.3 run times, and the p99 3.4. |
 | `real_history.py` | All 130 commits merged and all 6 planted breaks failed, through a selective job and two outages. |
 
-The real suite's job has a timeout of 75 s. Without one, its planted hang [holds the queue for an hour](../docs/jobs.md).
+The real suite's job has a timeout of 75 s. Without one, its planted hang [holds the queue for an hour](../docs/operate/jobs.md).
 
 ## On separate machines
 
-`tollgate bench hard --seed S` [played whole days](../docs/lab.md#on-a-running-cluster) at commit ef178b0, once each, with fake jobs, 100,000 files, etcd and TLS. The gate had three
+`tollgate bench hard --seed S` [played whole days](../docs/design/lab.md#on-a-running-cluster) at commit ef178b0, once each, with fake jobs, 100,000 files, etcd and TLS. The gate had three
 machines of 8 cores, the origin one, and the workers three of 2 cores. All were virtual, on a tunnelled network. No run broke a promise or failed a good change.
 
 | | Seed 1, with an outage | The same, slower | Seed 3, with a red main |

@@ -19,7 +19,7 @@ It first told by [likeness](undone-work.md), and now [asks git](squash-by-git.md
 
 ## Cost
 
-`python -m benchmarks.stacks` approves and lands 60 changes with instant jobs. These are seconds, from three alternating runs on 32 otherwise idle cores. The new code has the release's other early fixes too.
+`python -m experiments.stacks` approves and lands 60 changes with instant jobs. These are seconds, from three alternating runs on 32 otherwise idle cores. The new code has the release's other early fixes too.
 
 | Method | Changes | Before | After |
 | --- | --- | --- | --- |

@@ -1,5 +1,7 @@
 # Workers of several releases in one pool
 
+**Superseded** by [one-protocol](one-protocol.md). Since 0.7.0, nodes refuse a peer of another protocol.
+
 ## The problem
 
 Up to 0.4.0 nothing was negotiated. An outside review found that one new key of a job made a worker reject its whole batch of orders, and that a cell dropped any new field of a report.

@@ -1,5 +1,7 @@
 # Bounding the harm of a wrong belief
 
+**Partly superseded** by [hunts](hunts.md) and [new-no-fallback-policy](bugs/new-no-fallback-policy.md). The tests with a blind and a paranoid blame remain. The policy around them has been rebuilt, and the core has a fallback of its own.
+
 The problem: at 693b42d a wrong belief had no limit. The head once had no build for 27 run times (not my figure). Blame will be wrong again on suites that we have not seen.
 
 To measure that, two tests replace blame with a broken one, on 200 changes at 60 a run. `wide` waits 1.9 runs at most there.

@@ -1,5 +1,7 @@
 # The new code against 693b42d, on one machine
 
+**Superseded** by [where-the-time-goes](where-the-time-goes.md). These figures are of 0.2.0. [Performance](../docs/performance.md) has today's.
+
 Isolation, verified checkouts and the new policy had been timed only at small sizes. These are full-size runs on 32 AMD EPYC cores. Every run that finished
 had 0 violations. A cell lists every run. None of them has the policy's last changes, from fb8b3bc to 1f57735.
 

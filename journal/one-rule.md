@@ -1,5 +1,7 @@
 # One rule for every verdict
 
+**Partly superseded** by [verdict-first](verdict-first.md), [three-hangs](three-hangs.md) and [two-clocks](two-clocks.md). The four steps and the plain proof still hold. Ladders are gone, a verdict may come before its proof, and the rules for hangs and clocks have changed.
+
 ## The problem
 
 Release 0.5.0 had four proofs of a verdict: runs in turn, ladders, ladders with witnesses, and short ladders. The quick ones took a printed name, a silence or another tree's pass for a result.

@@ -1,5 +1,7 @@
 # One start for each id
 
+**Partly superseded** by [sealed-jobs](sealed-jobs.md) and [one-protocol](one-protocol.md). Nothing starts twice under one id. Of the precautions, only the one for a want of disk or memory is left.
+
 ## The problem
 
 Shards may take their tests from a queue that is named after the build. A shard that is stopped takes its tests with it, so [a second start can pass a broken change](bugs/169-second-start-skips-tests.md).

@@ -1,5 +1,7 @@
 # One way into the gate, and one value for a pause
 
+**Partly superseded** by [confirmed-restores](confirmed-restores.md). Events and pauses still work this way. A new leader no longer answers from a store that it has not compared with the origin.
+
 ## Problem
 
 An outside review of 0.2.0 counted eight modules that changed the gate, and 13 calls that each had to remember to wake the engine. Whether the

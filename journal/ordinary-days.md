@@ -1,5 +1,7 @@
 # The last minutes of ordinary and hard days
 
+**Partly superseded** by [timing-of-proofs](timing-of-proofs.md). Larger batches of scouts, which lost here, were taken later.
+
     python -m benchmarks.policies table field peak quiet spot field-thaw hard --seeds 1-5 --each-seed
 
 ## The problem

@@ -1,5 +1,7 @@
 # A job that switches accounts starts again with an open checkout
 
+**Superseded** by [sealed-jobs](sealed-jobs.md). The worker no longer watches for a switch of account, or starts a job again.
+
 ## Problem
 
 While a job runs, its checkout lies in a folder of mode 0700 under `/var/tmp`. That keeps the machine's other accounts from unmerged code. It also [failed a good change whose test drops root](bugs/113-job-switches-account.md).

@@ -57,6 +57,49 @@ Each step was measured on seeds 1 to 5 of `outages`, on which we tuned. The figu
 
 What is left is mostly hangs. A hang shows after 20 to 28 minutes, and its eight builds then take an hour, where the ideal gate has been running one since the approval.
 
+## An outage that ends before it shows
+
+Four of ten days of `outages` [had become twice as slow as their floor](timing-of-proofs.md#a-later-check-found-outages-worse). We listed the builds of the suspect that held each queue, and all four told one story:
+
+1. An outage lasted under 2.2 minutes, and its jobs took 1.6 to fail. The canary that they set off came too late, so the outage was never certain.
+2. It had struck one control of a suspect. That failure named no test, so it was a veto, and the full proof had to come first.
+3. Each later outage began that proof's counts anew, as it has since b753a2a2. That rule keeps a flapping service from confirming a wrong verdict, and it is what had made these days slower.
+4. After each outage, the planner still counted on live builds from before it, and began the six new controls only as those ended.
+
+| Option | Result |
+| --- | --- |
+| Let only an outage that looks like the suspect's failures begin the counts anew | Not built. It weakens a promise, and an outage may strike running jobs in another way. |
+| Take a row of like failures for an outage, and drop the control | Not built. A broken change makes such a row too. |
+| Count no live build from before the last outage | Kept. In four small plays, the verdict came 0.26 to 0.49 runs sooner. On whole days it was measured only with the next two. |
+| A canary beside each control, for eight runs after a certain outage | It leaves other days as they were, but misses a day's first outage. |
+| **A canary beside each control, always** | Chosen. It changes no rule, and only gives the old one its evidence in time. |
+
+These are seeds 41001 to 41048 of `outages`, by which we chose between the last two.
+
+| | Median p99 ÷ floor | Mean | Worst | Days over 2 |
+| --- | --- | --- | --- | --- |
+| 47b17c51, before counts began anew | 1.25 | 1.36 | 3.37 | 2 |
+| 0cbc2abb | 1.24 | 1.47 | 4.16 | 6 |
+| With canaries after an outage | 1.24 | 1.37 | 3.10 | 4 |
+| With canaries always | 1.21 | 1.29 | 2.18 | 1 |
+
+So the median day had never become worse, and the ten days had been unlucky. The bad days had.
+
+One canary serves all controls that begin within 0.015 runs, and it is cancelled after 0.15. A control of main itself needs none.
+With canaries in a full pool, the backlog of `test_backlogs.py` took 1.41 runs a change, and its limit is 1.4. They are now spares, which start only while a tenth of the pool is free, as those of a full proof do. That backlog then took 1.39, against 1.40 with none, so chance has a large part in all three.
+
+The final design was then judged on seeds 42001 to 42064, which nothing was chosen by. Both commits differ only in these two changes and in names.
+
+| | 2bdea480 | 75f0fe5f |
+| --- | --- | --- |
+| `outages`: median and mean of p99 ÷ floor | 1.32, 1.58 | 1.20, 1.30 |
+| Days over twice the floor, and the worst | 12 or more, 3.40 | 3, 3.46 |
+| Median wait ÷ floor, and runs per change | 1.18, 3.04 | 1.14, 3.04 |
+| Runs per change on ten days of `field`, `peak` and `field-opaque` | 2.21, 2.48, 2.95 | 2.25, 2.50, 2.99 |
+| Failing first verdicts of 8,000 good suspects, in a pool of 300 | 3 | 3 |
+
+That run printed only the twelve worst days. The three that are left were not traced. The canaries cost an ordinary day 0.02 to 0.04 runs a change.
+
 ## What went wrong on the way
 
 - A story with a selective job never found main red. Its controls failed, the canary ran no tests and got past, and each round was a new outage. That gave the last two limits above.

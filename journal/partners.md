@@ -37,7 +37,7 @@ in one line each, so no patch is kept.
 
 ## Results
 
-`benchmarks/partners.py`, from seed 201, with the policy of 0.2.0. No search ended with a wrong name.
+`experiments/partners.py`, from seed 201, with the policy of 0.2.0. No search ended with a wrong name.
 
 | Workload | Days | Pairs named | With the verdict | Wrong until checked | Runs a change | Median hours for the rest |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -1,5 +1,7 @@
 # Baselines for the new policy
 
+**Superseded** by [readme-figures](readme-figures.md). These figures are of the policies as they were before 0.2.0.
+
 The new `scouted` has to be judged against what it replaces, on days that nobody tuned it on. These are the three older
 policies on seeds 201 and up, in the simulator as of 7013c5a. `released` is 693b42d's `scouted`, from `experiments/released_scouted/`.
 

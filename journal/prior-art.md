@@ -1,7 +1,7 @@
 # Prior art
 
 These notes come from the code and documentation of the other systems (Zuul 14.3.0, and uber/submitqueue as of August 2026). This project has run
-none of them: the [policies](../docs/policies.md) `classic` and `wide` stand in for them.
+none of them: the [policies](../docs/design/policies.md) `classic` and `wide` stand in for them.
 
 - **Zuul** gave the chain, the adaptive window, and verdicts only at the front of the queue. Tollgate builds only on changes that it expects to land, weighs
   a failure against the chance of a flake, and pushes the tested tree itself.

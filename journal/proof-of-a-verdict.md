@@ -1,6 +1,6 @@
 # The proof of a verdict
 
-Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+**Superseded** by [one-rule](one-rule.md). This is the proof of 0.4.0.
 
 This replaces the rule in [controls](controls.md).
 

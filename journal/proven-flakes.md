@@ -1,5 +1,7 @@
 # A flake is proven only by a pass of the same tree on the same base
 
+**Partly superseded** by [bug 255](bugs/255-flakes-in-controls.md). A test that flakes in controls is now listed too.
+
 A test counted as flaky if its change later merged unaltered. After one change of a pair was reverted and the other retried, the pair's
 test was listed, though no tree had both failed and passed it.
 

@@ -2,7 +2,7 @@
 
 In a trial, one test on main that failed one run in ten made a single verdict take 39 builds. Nobody could do anything but queue a fix behind it.
 
-An admin can now excuse a named test until a date. The [manual](../docs/quarantine.md) says how it behaves. The job's exit status still decides, so the gate never turns a failure into a pass by reading a log.
+An admin can now excuse a named test until a date. The [manual](../docs/operate/quarantine.md) says how it behaves. The job's exit status still decides, so the gate never turns a failure into a pass by reading a log.
 
 ## Which list a build gets
 
@@ -52,4 +52,5 @@ When the order comes an hour into the day (`--way late`), the median ratio on fo
 
 - **A proof began again when an edit ahead of it landed,** since its builds then withheld different tests. On seeds 7501 to 7510, three days were at 1.39, 1.41 and 1.45. A proof now keeps what it withheld, unless its controls mostly fail. That took the first day to 1.01 and the last to 1.35.
 - **Every edit of the list began every proof again.** With an edit each hour (`--way churn`), the median ratio was 1.34 on three seeds. A proof whose builds all have an earlier list now stands, unless the test that it failed has since been quarantined. The ratio is 1.22 on seeds 7601 to 7604, though other changes to the planner came between the two runs. Unfinished proofs still begin again. Planning their remaining builds with the earlier list is left to try.
+- **A `TestCase`'s `tearDown` was excused,** since pytest reports its error as part of the call. A tester landed a break that way, and at first the manual only said so. The plugin now looks for unittest's teardown in the traceback, and treats it like a fixture's. The price is that a test which flakes in its `tearDown` can't be quarantined.
 - **A test's body was taken to be in the file that its name gives.** An independent tester landed a break through an inherited test, and another through a namesake in a second job. The file is now fixed when the order is given, an ambiguous name is refused, and the plugin excuses only a body that is in a watched file.

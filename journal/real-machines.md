@@ -1,5 +1,7 @@
 # What real machines showed
 
+**Superseded** by [where-the-time-goes](where-the-time-goes.md). These figures are of the policies up to 0.3.0. [Performance](../docs/performance.md) has today's.
+
 This page has four parts: [the first `scouted`](#the-first-scouted), [the redesigned one](#the-redesigned-scouted) on untidy days,
 [the rebuilt one](#the-rebuilt-scouted-with-real-jobs-and-faults) with real jobs and faults, and [that check repeated](#the-independent-check-twice-more) after its fixes.
 

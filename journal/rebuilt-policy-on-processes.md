@@ -1,5 +1,7 @@
 # The rebuilt policy on real processes
 
+**Superseded** by [where-the-time-goes](where-the-time-goes.md). These figures are of the policy of 0.3.0. [Performance](../docs/performance.md) has today's.
+
 The policy of 96b5cef had only been simulated, and an earlier one that the simulator liked had collapsed on a cluster. These runs are on one machine with 32 AMD EPYC cores.
 None is on separate machines. No run broke a promise or gave a wrong verdict.
 
@@ -47,7 +49,7 @@ The two runs reported 31 and 61 leaked workers, with an empty queue. A search fo
 
 ## Real jobs
 
-`benchmarks/real_history.py`, at loads of 40 to 150: all 130 commits merged and all 6 planted breaks failed. It took 692 builds, of which 112 were controls, and main was called red once.
+`experiments/real_history.py`, at loads of 40 to 150: all 130 commits merged and all 6 planted breaks failed. It took 692 builds, of which 112 were controls, and main was called red once.
 Waits were 71 s at p50 and 386 s at p99.
 
 `benchmarks/real_suite.py --changes 320 --rate 1.1 --workers 64` stalled, and was given up after 600 s with 237 changes queued. I first suspected the policy.
@@ -69,6 +71,6 @@ One run each at bf22ed6, side by side on tmpfs, at a load that rose from 12 to 4
 | command | result |
 | --- | --- |
 | `benchmarks/storm.py storm --run-seconds 16 --workers 1300`, which uses `classic` | 297 builds, a tenth of them stacked, ran again after **1.30 s**, where the aim is 1. Their workers were free in 0.19 s. |
-| `benchmarks/large_approval.py` | The 500 MB approval took 95 s. Others were acknowledged in 1.5 s at p50, both before and during it, but in **4.4 s** at p99 against 2.5 s. Those queued behind it got their verdicts in 6.8 s at p50, against 2.6 s. |
+| `experiments/large_approval.py` | The 500 MB approval took 95 s. Others were acknowledged in 1.5 s at p50, both before and during it, but in **4.4 s** at p99 against 2.5 s. Those queued behind it got their verdicts in 6.8 s at p50, against 2.6 s. |
 
 Both miss their aims in these runs. Earlier storms on a quiet machine took 0.49 to 0.64 s, and one busy run can't tell the load from a regression.

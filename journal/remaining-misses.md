@@ -1,5 +1,7 @@
 # Why some days still miss their aims
 
+**Partly superseded** by [verdict-first](verdict-first.md) and [ordinary-days](ordinary-days.md). The proof that caused the first three misses no longer holds up the queue.
+
 ## The problem
 
 At commit 67150779, on seeds 9601 to 9610, these days missed. Waits are multiples of the floor's, with the worst day in brackets.
@@ -13,7 +15,7 @@ At commit 67150779, on seeds 9601 to 9610, these days missed. Waits are multiple
 
 ## The roofline
 
-The floor's gate fails a change at its first failure. `python -m benchmarks.bounds DAY --seeds 9601-9610` adds only the time of a proof to that gate. The lag is the time to gather a scout and weigh its failure, which is 2 to 3 minutes in the traces.
+The floor's gate fails a change at its first failure. `python -m experiments.bounds DAY --seeds 9601-9610` adds only the time of a proof to that gate. The lag is the time to gather a scout and weigh its failure, which is 2 to 3 minutes in the traces.
 
 | Day | One control and nothing else | Today's proof | The same, 2 minutes late | Measured |
 | --- | --- | --- | --- | --- |

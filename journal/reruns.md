@@ -1,5 +1,7 @@
 # Reruns of named tests
 
+**Superseded** by [short-runs-as-hints](short-runs-as-hints.md). The policy now does run named tests alone.
+
 A batch of new changes is scouted in about six overlapping pools, so that the pattern of failures names the culprit. That is much
 of what the gate spends beyond one build for each change. If a job could rerun one named test on one worker in three minutes, a single scout
 might find the failure, and reruns its culprit. The bar for shipping this was 5 minutes of p99 or 0.3 runs per change, at no loss in the other.

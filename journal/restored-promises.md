@@ -30,7 +30,7 @@ Each was held against the code or a test of the suite, and is in the manual agai
 
 | Ids | What holds now |
 | --- | --- |
-| C1, C3 | They differ from the brief on purpose. People can withdraw and promote, a conflict needs no build, and only `classic` halves its window at each failure, which the page on policies now says. |
+| C1, C3 | They differ from the project's first plan on purpose. People can withdraw and promote, a conflict needs no build, and only `classic` halves its window at each failure, which the page on policies now says. |
 | C2 | A signalled job, a second start and a lost report were bugs 168, 169 and 183, and not assumptions. What remains of them is in the known issues. |
 | C4, C9, C10 | The quick proofs are gone, and the figures were measured again for default settings. |
 | C5 | The promise left out that a pull request is withdrawn when a check or a question is still open after `hold_seconds`. It now says so, which makes its wording weaker. The behaviour is that of 0.5.0. Without it, one unanswered question would hold the whole queue for good. |

@@ -1,5 +1,7 @@
 # What a restore may believe
 
+**Partly superseded** by [confirmed-restores](confirmed-restores.md) and [format-7](format-7.md). A restored store now waits for an admin, and there is no roll-back.
+
 Outside testers found that restores, take-overs and dry runs could lose endings and orders. [bugs/](bugs) has each, from 051 to 067. This replaces the parts of
 [endings.md](endings.md) and [gate-identity.md](gate-identity.md) about reads that give up waiting, and about renumbered pins.
 

@@ -1,6 +1,6 @@
 # Turning caches off without changing the job
 
-Since 0.6.0 the worker also [sees which tools start, and with which cache](bugs/172-replays-and-their-likeness.md). That ends the missed replay and the printed line that are described below.
+**Partly superseded** by [signals](signals.md) and [overturned-verdicts](overturned-verdicts.md). The tools' switches remain. The worker no longer reads a job's output for a replay, or [sees which tools start](bugs/172-replays-and-their-likeness.md), as it did in 0.6.0.
 
 ## The problem
 

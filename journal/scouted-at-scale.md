@@ -1,6 +1,6 @@
 # `scouted` with thousands queued
 
-This is the policy of 693b42d, now in `experiments/released_scouted/`. [scouts-in-context.md](scouts-in-context.md) tells how it was replaced.
+**Superseded** by [scouts-in-context](scouts-in-context.md). This is the policy of 693b42d, which is kept in `experiments/released_scouted/`.
 
 The problem: `tenfold` passed in the simulator and fell behind on a real cluster, with 3,167 of 10,520 changes ended by
 minute 190. After a failover there, the new leader cancelled 23,000 chain builds. Planning also held the loop for up to 812 ms.

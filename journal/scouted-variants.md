@@ -1,6 +1,6 @@
 # Variants of the scouted chain
 
-This is the policy of 693b42d, now in `experiments/released_scouted/`. [scouts-in-context.md](scouts-in-context.md) tells how it was replaced.
+**Superseded** by [scouts-in-context](scouts-in-context.md). This is the policy of 693b42d, which is kept in `experiments/released_scouted/`.
 
 The question: which parts of `scouted` earn their cost, and do the first design's untried ideas help? Each variant
 patches the production policy, and stays runnable:

@@ -1,6 +1,6 @@
 # The scouted chain: blame, pools and futures
 
-This is the policy of 693b42d, now in `experiments/released_scouted/`. [scouts-in-context.md](scouts-in-context.md) tells how it was replaced.
+**Superseded** by [scouts-in-context](scouts-in-context.md). This is the policy of 693b42d, which is kept in `experiments/released_scouted/`.
 
 The problem: at 350 approvals an hour with 35-minute runs, a plain chain settles about 36 an hour. The first design
 gave the outline: scouts, blame, a chain of the changes expected to land. This is how the details were chosen. All

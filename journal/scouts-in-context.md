@@ -1,5 +1,7 @@
 # Replacing the default policy: scouts in context
 
+**Superseded** by [coverage](coverage.md) and [hunts](hunts.md). This is the policy of 0.2.0. Today's still sends scouts in context.
+
 The problem: at 693b42d `scouted` was within 7% of an ideal gate on tidy traffic, and two to three times the ideal on anything else. With shuffled or
 moving tests it did not finish a day ([baselines](policy-baselines.md)). An outside study named the causes (not my findings): scouts on bare main can't see
 a change that needs another, or most pairs, and blame trusted a test's time and shard.

@@ -19,3 +19,16 @@ The real gate refuses that merge, as `test_a_commit_that_was_forced_off_main_doe
 A first try went by the change's `covers` alone, and 15 of 800 runs broke the new check. The real gate asks `may_bring`, which leaves out a commit that has landed meanwhile, so the model does that too.
 
 That changed how seed 940205 plays out, which pinned the voiding of an arrival's candidates. The seed had already stopped noticing the removal of that line, and so did 2,500 others. A story replaced it, and fails without the line. The other six pinned seeds play out as before.
+
+## Three seeds in which the harness did not wait for the gate
+
+Each failed on 0.7.0, and in each the gate had asked to be woken at a time that the harness never reached.
+
+| Storm and seed | What the gate was doing | What the harness did |
+| --- | --- | --- |
+| `--edits`, 109 | A pending proof rested for part of a run after two failed controls. A jump of the clock had made a run 4,167 s. | It gave up after 300 s. |
+| `--paths`, 212 | Every build of a pending proof took its worker down, so the gate tried once an hour until the verdict lapsed. | The same. |
+| `--quarantine`, 200 | A round of rebuilds had passed once, and had not yet started its other builds. | It skipped a whole day, past the appeal's end, and then found the change failed. |
+
+The harness now wakes the gate when it asks. It waits past 300 s only if the queue is empty and every pending proof has wasted two builds, and then for at most a run or an hour.
+The three seeds are in the suite. They fail when the gate is broken on purpose: all three if a proof plans nothing, the first two if its rest never ends, and the third if a round stops after its first pass.

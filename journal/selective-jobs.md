@@ -1,6 +1,6 @@
 # Which base a build gets
 
-Release 0.7.0 replaced nearly all of this: see [three kinds of job](three-kinds-of-job.md).
+**Superseded** by [three-kinds-of-job](three-kinds-of-job.md). All that is left of this is that a failed tree keeps its base if its job selects tests.
 
 ## The problem
 

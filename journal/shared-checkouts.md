@@ -1,6 +1,6 @@
 # One checkout for a machine, and why it is not the default
 
-Release 0.6.0 [removed this feature](bugs/162-shared-checkout-passes-broken-change.md), after it gave wrong results in five ways. What follows is how it was chosen and built.
+**Superseded** by [bug 162](bugs/162-shared-checkout-passes-broken-change.md). Release 0.6.0 removed this feature, after it gave wrong results in five ways. What follows is how it was chosen and built.
 
 ## Problem
 

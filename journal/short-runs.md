@@ -1,6 +1,6 @@
 # Short runs of the failed test prove a verdict
 
-Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+**Superseded** by [one-rule](one-rule.md) and [short-runs-as-hints](short-runs-as-hints.md). A short run has proved nothing since 0.6.0, and is now only a hint for the policy.
 
 Where a job can run one named test, a *short ladder* (`core/verdicts/short_ladder.py`) takes the place of whole controls, in a pool of any size.
 

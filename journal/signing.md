@@ -16,7 +16,7 @@ One push can hold 500 commits, and each is the parent of the next, so they are s
 | RSA 3072 | 4.97 | 0.47 |
 | RSA 4096 | 5.97 | 0.84 |
 
-These are single runs of `benchmarks/signing.py` on a shared machine. We sign in process. `cryptography` was already installed, for GitHub's tokens. It reads the key and makes the signature, and the
+These are single runs of `experiments/signing.py` on a shared machine. We sign in process. `cryptography` was already installed, for GitHub's tokens. It reads the key and makes the signature, and the
 framing around that is ten lines, which `git verify-commit` checks in the tests for every kind of key. The `sshsig` package describes itself as verifying only.
 The cost is that keys in an agent or a hardware token can't be used, nor GPG keys. With RSA a full push would stop the event loop for much of a 2 s lease, so the writer yields after every 50 commits.
 

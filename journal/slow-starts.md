@@ -1,5 +1,7 @@
 # False alibis on real machines
 
+**Partly superseded** by [hunts](hunts.md). A worker still reports a long wait for its checkout. The blame that was misled has been replaced.
+
 The problem: on [separate machines](real-machines.md) with real checkouts, the queue crawled. Twelve changes ended in six runs, 19,682 chain builds were cancelled, and 212 passed.
 
 ## Slow starts

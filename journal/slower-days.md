@@ -1,5 +1,7 @@
 # Days that were slower than release 0.4.0
 
+**Partly superseded** by [verdict-first](verdict-first.md). The ladders and their budget are gone, so the waits here are out of date.
+
 ## The problem
 
 No kind of day may be slower than under 0.4.0. An independent, model-run tester found one: 50 builds, a job that names and declares nothing, and 8% of changes broken. Its mean p99 over six days was 197 minutes against 141.

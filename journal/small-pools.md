@@ -1,6 +1,6 @@
 # Hangs and short runs in a small pool
 
-Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+**Superseded** by [one-rule](one-rule.md) and [three-hangs](three-hangs.md). No proof uses ladders or short runs any more, and a silence is no step of one.
 
 ## A job that fails a test and then hangs
 

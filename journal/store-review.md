@@ -35,7 +35,7 @@ a member that is in the quorum, which makes that unlikely, not impossible. No bu
 ## What starves the lease
 
 A run with 30,000 workers had a failover that no fault caused. I expected the snapshots to be why. They are not:
-under `benchmarks/store_busy.py` the old code's longest gap between renewals was 0.66 s, defragmentations included
+under `experiments/store_busy.py` the old code's longest gap between renewals was 0.66 s, defragmentations included
 (three runs, with snapshots of 25 MiB).
 
 What does it is a slow event loop in the leader. A renewal took some eight turns of the loop, and the next began only

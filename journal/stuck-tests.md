@@ -1,5 +1,7 @@
 # A test that has not ended is a sign of a hang
 
+**Partly superseded** by [verdict-first](verdict-first.md). A stuck test is still a sign of a hang, but the ladders are gone.
+
 ## The problem
 
 Hangs set the tail of realistic days. Under a parallel runner, the other tests keep a shard talking until they are done. So the silence showed after about 1.2 runs, and the [ladder's](ladder.md) hour came on top.

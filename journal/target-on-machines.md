@@ -1,5 +1,7 @@
 # The `target` day on separate machines
 
+**Superseded** by [where-the-time-goes](where-the-time-goes.md). These figures are of a gate that still made ladders. [Performance](../docs/performance.md) has today's.
+
 ## The questions
 
 On one machine of 32 cores, no whole `target` day had ended. The longest run stopped moving at 3,064 queued, while its 20,000 workers, the leader and other work fought for the same cores and one disk. That left questions which only separate machines can answer:

@@ -34,7 +34,7 @@ The change removed 3,097 lines of the product and added 757.
 **Only a policy's scouts select by default.** A ladder's rungs are scouts too, but their results count, so they see every file. A scout's pass no longer clears a tree that took machines down. One story caught that after the first draft had missed it.
 
 **Under `selects_tests` only the failed candidate keeps its base.** Release 0.6.0 also lent that base to carriers, to the changes ahead and to the next build in a long chain, which is how a slow change's tests spread. Now a carrier on a newer base can't land the failed tree, and that tree is built again at once.
-A push from outside, a retry or a restore starts from main. [A promotion](#a-promotion-keeps-the-base) does not. With a selector that does what it declares, no kept base is needed at all. It only limits the harm of one that does not.
+A push from outside or a retry starts from main. [A promotion](#a-promotion-keeps-the-base) does not, and [a restore](#a-restore-shows-every-file) may show every file. With a selector that does what it declares, no kept base is needed at all. It only limits the harm of one that does not.
 
 **Controls have one diff.** The three widths went. Main used to be red once the widest control had failed, and is now red after two failed rounds, the second of three copies. That is the same four builds.
 The first draft also dropped the widest control's part in retesting a red main, where it ran beside every third retest. In the model of verdicts, 7 of 200 good changes then got nowhere in twelve hours of a flapping service, against 2 before. A plain copy in its place gives 4, and a copy of every retest gives 2 for twice the builds. Three other suspected differences changed nothing.
@@ -80,12 +80,12 @@ Those are the last `max_carry` changes, so the work does not grow with the queue
 
 | Option | Result |
 | --- | --- |
-| Refuse a job that states no kind | `tollgate up --job CMD` must work with no other key, and the interface says that the diff may be made to show more. |
+| Refuse a job that states no kind | `tollgate up --job CMD` must work with no other key, and the gate is free to make a diff show more. |
 | Run the job again on the true base, if it read the made one | On paper. It is sound, but a job runs once a shard, and one that has both a suite and a rule would take twice as long. |
 | Try a change on both bases, in `tollgate check` | Built for `[ci]`, where it costs one more build, and only if the trial's new file has failed. Not built for jobs: `check` has no worker, and would take two runs where it takes seconds. |
-| A gate that an earlier release has led waits until each job states its kind | Built as commit b4605003, and undone. It added a third key, `sees_every_file`, to the pause that asks for `sealed`. No rule could then stop working unless someone had chosen that. But that pause is specified to end once each job says `sealed`, so a script that did just that left the gate paused. It did nothing for a new gate. |
+| A gate that an earlier release has led waits until each job states its kind | Built as commit b4605003, and undone. It added a third key, `sees_every_file`, to the pause that asks for `sealed`. No rule could then stop working unless someone had chosen that. But that pause is meant to end once each job says `sealed`, so a script that did just that left the gate paused. It did nothing for a new gate. |
 
-The pause for `sealed` names the rule, and `init`, `up` and `check` do too. A gate under `[ci]` has no such pause. So this stays [an open bug](../docs/known-issues.md), and making the key a required step of the upgrade is the one fix that is known.
+The pause for `sealed` names the rule, and `init`, `up` and `check` do too. A gate under `[ci]` has no such pause. So this stays [an open bug](../docs/reference/known-issues.md), and making the key a required step of the upgrade is the one fix that is known.
 
 A trial can't replace asking, since it finds only a rule that its change breaks. `experiments/finding_rules.sh` tried four rules:
 
@@ -99,6 +99,21 @@ A trial can't replace asking, since it finds only a rule that its change breaks.
 
 A promotion voids the failed candidate, and its base went with it. Now the change keeps the oldest such base while it is queued, and every build that holds the change gets it. So no carrier can be too narrow, and the rules of landing need no new case.
 Keeping it by tree was dropped, since a build is planned before its tree is known. Keeping it after every failure would bring back the spread of slow tests, since nearly every change is in some failed build.
+
+## A restore shows every file
+
+A tree failed, the change ahead of it landed, and an older backup was restored. The store then knew of no failure, so the tree could land on a pass with the new main as its base.
+
+| Option | Result |
+| --- | --- |
+| Keep each failed tree's base on the origin | Not built. Every landing would write a list that grows with the queue. |
+| Give the queue the backup's main as its base | Not built. A build's base and changes would no longer add up to its tree, and a take-over has no such main. |
+| Widen every build that holds such a change | Not built. A later change could then fail a wide build and land on a narrow one, so the width would have to pass down the queue. |
+| **Widen that change's own builds, and let no narrower one carry it** | Chosen. The width is a fact about the change, so its builds, controls and rebuilds all agree. |
+
+The record that moves main past the lost landings marks each queued change, and it voids every earlier build too. A restore that lost no landing marks nothing, since the backup then has every base.
+A push that was under way in the backup counts as lost, because a tree can fail while it hangs. The mark is one more field of the change, so its ending takes it through a second restore.
+The cost is one run of every test for the changes that were queued. A selector that looks only at contents does not see the files that differ by their modes, as with any build that shows every file.
 
 ## A file that main has moved
 

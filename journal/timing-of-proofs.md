@@ -115,7 +115,10 @@ That run cut off the worst day of `real-many`, so its figure is from a run at e9
 | 39005 | 1.24 | Not played | Not played | 2.40 |
 | 39007 | 1.12 | 1.12 | 2.97 | 1.12 |
 
-So two of them come from the edits of `policy/`, which gather larger batches of scouts. Seed 39001 was slow before those. The next thing to try there is to undo the archive's keeping of failed controls, 5503a3ee, in an experiment, since that makes more vetoes last. That is a guess, and nothing has been changed yet.
+So two of them come from the edits of `policy/`, which gather larger batches of scouts. Seed 39001 was slow before those. The next thing to try there is to undo the archive's keeping of failed controls, 5503a3ee, in an experiment, since that makes more vetoes last. That was a guess.
+
+Both leads were wrong. [All four days had one cause](outages.md#an-outage-that-ends-before-it-shows), and the larger batches had only moved a control into an outage.
+`real-many` had not become slower either. On seeds 41001 to 41048, its median p99 ÷ floor was 1.61 at 47b17c51 and 1.50 at 0cbc2abb, with 7 and 3 days over twice the floor. Ten days can't tell such figures apart.
 
 ## The sweep
 

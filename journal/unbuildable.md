@@ -1,5 +1,7 @@
 # Ending the retries of lost builds
 
+**Partly superseded** by [bug 144](bugs/144-one-shard-proves-a-machine.md), [new-unbuildable-without-control](bugs/new-unbuildable-without-control.md) and [spot-machines](spot-machines.md). The third rule is still the core of this verdict, but it now takes more evidence.
+
 ## The problem
 
 A tree that could not be checked out, or a job that killed its parent, lost every build. Lost builds blamed nobody and were retried for ever, while

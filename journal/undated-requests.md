@@ -15,7 +15,7 @@ All costs here are reasoned, not measured.
 | Guess the age from freezes, as before | Only if a coordinator froze | A module of 78 lines, and a header between all servers |
 | Answer 503 the first time, and serve a repeat of the same key | Not if two copies are late, or the proxy repeats on 503 | No program changes. It is another guess. |
 | Always demand the header on the routes that could undo an order | Yes | Every raw promotion, retry and resume breaks, even the first of the day. |
-| **Demand it only when the request really would undo an order that it does not name** | Yes | A raw request gets 428 in the six cases of [the manual](../docs/api.md#late-requests). |
+| **Demand it only when the request really would undo an order that it does not name** | Yes | A raw request gets 428 in the six cases of [the manual](../docs/reference/api.md#late-requests). |
 
 My first plan was the third, since a rule that fails always is found in a program's first test. The fourth was chosen because it keeps most programs working, and is just as exact: it is checked in the same turn as the order is written.
 

@@ -1,6 +1,6 @@
 # Undone work
 
-This was the design of 0.4.0. [Git now decides](squash-by-git.md), and that entry says why.
+**Superseded** by [squash-by-git](squash-by-git.md). This was the design of 0.4.0.
 
 A squashed commit counts as merged, so a branch that is built on it lands without it. A comparison with main still shows that work as part of the branch. If main has undone it, "merged" would be untrue.
 Landing it again would bring back a revert's target with any old child, so the gate refuses, and says to merge main. The question is how it tells.
@@ -37,7 +37,7 @@ On 1,000 pairs of successive edits of one file in this project's own history, th
 
 ## Cost
 
-These are the seconds that `python -m benchmarks.stacks` takes for 60 changes, in three alternating runs on 32 idle cores. The later commit has other fixes too. The difference is within the noise, and no change there edits its parent's files.
+These are the seconds that `python -m experiments.stacks` takes for 60 changes, in three alternating runs on 32 idle cores. The later commit has other fixes too. The difference is within the noise, and no change there edits its parent's files.
 
 | Method | Changes | 04d1c98 | 51bd293 |
 | --- | --- | --- | --- |

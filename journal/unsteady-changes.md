@@ -1,6 +1,6 @@
 # A change whose own test fails most runs
 
-Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+**Superseded** by [lucky-passes](lucky-passes.md). The gate has made no ladders since 0.7.0.
 
     python -m benchmarks.unsteady_changes --days 100
 

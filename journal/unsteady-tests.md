@@ -1,5 +1,7 @@
 # A test that has begun to fail half the time
 
+**Superseded** by [hunts](hunts.md) and [one-rule](one-rule.md). The policy's blame has been rebuilt since, and the core now sets how many failures a verdict takes.
+
 The problem: a change lands with a test that fails every other run. A [review of the tests](chaotic-tests.md) found that the policy then failed 9 good changes on 7 of 39 days, and that the p99 reached 16 runs.
 The one test of this had passed by the luck of its seeds.
 

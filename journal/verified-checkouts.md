@@ -1,5 +1,7 @@
 # The worker hashes the files that git wrote
 
+**Partly superseded** by [like-a-clone](like-a-clone.md) and [three-kinds-of-job](three-kinds-of-job.md). The worker still hashes the files. A checkout now has a remote, and its base depends on the kind of job.
+
 ## Problem
 
 The worker proved its checkout with `git write-tree`, which hashes the index and not the files. Git trusts a pack's index, so one flipped

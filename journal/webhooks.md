@@ -26,7 +26,7 @@ No answer but 2xx moves a receiver on, not even a 400. Skipping would break "at 
 
 ## Measured
 
-`python -m benchmarks.webhooks --changes 2000` withdraws 2,000 changes on three coordinators with etcd. It has a plain receiver, one for Slack and one that never answers, and checks each one's order against the record. The machine was shared, so wall times are rough.
+`python -m experiments.webhooks --changes 2000` withdraws 2,000 changes on three coordinators with etcd. It has a plain receiver, one for Slack and one that never answers, and checks each one's order against the record. The machine was shared, so wall times are rough.
 
 | | The burst took | The leader's CPU | Plain, after the API's answer: median, worst | Repeats |
 | --- | --- | --- | --- | --- |

@@ -1,5 +1,7 @@
 # Weighing failures
 
+**Superseded** by [joint-causes](joint-causes.md) and [hunts](hunts.md). This is how the policy of 0.2.0 weighed failures.
+
 The problem: say which queued change will fail where it stands, from a few hundred overlapping builds, most of them still running. Tests move in time and
 between shards, flakes share names with breaks, and some jobs name nothing. Figures are simulated, as in [scouts-in-context.md](scouts-in-context.md).
 

@@ -1,6 +1,6 @@
 # What a job's diff shows
 
-Release 0.7.0 deleted all of this: see [three kinds of job](three-kinds-of-job.md).
+**Superseded** by [three-kinds-of-job](three-kinds-of-job.md). Release 0.7.0 deleted all of this.
 
 This replaces the rules for void failures and slow repeats in [selective jobs](selective-jobs.md).
 

@@ -182,3 +182,17 @@ So they explain at most 8 of the 32 minutes. I have not found what explains the 
 - **Any doubt costs a full proof,** which takes three runs. One flaked control is enough if the job [names no tests](nameless-failures.md), and one such suspect can set a day's p99.
 - **On the largest day, lost machines and a full pool.** See [large days](large-days.md#what-stands-in-the-way).
 - **The simulator is kinder than machines are,** by 16%, 32% and 27% of the p99 on these three days. Each is one play, and one veto moves a day that much, so I can't say how much of that is chance.
+
+## The final code beside 0.6.0, on real processes
+
+`python benchmarks/real_day.py field --seed 43001 --minutes 90 --speed 60` ran three times on each commit, alternately, on a quiet machine of 32 cores. Each lab had its own default, so 0.6.0's job declared `runs_all_tests`, and 0.7.0's declared nothing. The floor's median and p99 are 48 and 62 minutes.
+
+| | 5a053da7 | d084c6a5 |
+| --- | --- | --- |
+| Median wait, minutes | 81.6, 81.1, 81.0 | 54.9, 55.0, 55.8 |
+| p99 wait | 114.7, 130.2, 128.6 | 69.3, 70.2, 71.1 |
+| The simulator's median and p99 | 78.2, 120.5 | 53.7, 68.0 |
+| Runs per change | 2.34, 2.39, 2.39 | 2.31, 2.28, 2.30 |
+| Median acknowledgement, real seconds | 0.41, 0.39, 0.38 | 0.46, 0.40, 0.49 |
+
+Every run merged 398 changes and failed 14, with no violation. The real p99 is 1.02 to 1.04 times the simulated one. This is the first 90 minutes of one day, so the repeats show only the noise of timing. The baseline, 918730a, was not played.

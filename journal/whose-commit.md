@@ -1,5 +1,7 @@
 # What the bridge remembers
 
+**Partly superseded** by [blind-spells](blind-spells.md). The rows in the store remain. Where the forge's history may have a hole, the gate now asks a person.
+
 The bridge was [built to keep no facts](forge.md): each look judged a pull request from what the forge showed then. Independent, model-run testers broke that in
 two ways. A stack's top landed a refused commit once the bottom had moved on, and a request that had been overtaken or taken back counted again. In both, the forge no longer
 showed what mattered. The options below were weighed by reading the forges' source and schemas. Only the chosen ones were built.
@@ -37,7 +39,7 @@ For a request that was still waiting there is no ending. So the gate's answer to
 
 ## What it cost
 
-`python -m benchmarks.pull_requests --count 6` ran on 0.3.0 and on commit 483a8ba, alternately, on an otherwise idle machine with 32 AMD EPYC cores. Each cell has all three runs.
+`python -m experiments.pull_requests --count 6` ran on 0.3.0 and on commit 483a8ba, alternately, on an otherwise idle machine with 32 AMD EPYC cores. Each cell has all three runs.
 
 | For each pull request | 0.3.0 | 483a8ba |
 | --- | --- | --- |

@@ -16,7 +16,7 @@ All of a change's unbuilt time used to go to whatever held it up at the moment o
 
 The pace was taken over two runs, in which a suspect may let nothing end. It is now taken over the first change's whole wait, up to 30 runs, with a first guess that counts for two.
 
-`python -m benchmarks.clearing` gives the share of minutes in which the time was within a factor of two. Both rows used the policy of 0.4.0.
+`python -m experiments.clearing` gives the share of minutes in which the time was within a factor of two. Both rows used the policy of 0.4.0.
 
 | | 110 changes, 2 workers | 330, 16 workers | 1,000, 100 workers |
 | --- | --- | --- | --- |

@@ -1,5 +1,7 @@
 # Keeping the work for one event from growing with the queue
 
+**Partly superseded** by [three-kinds-of-job](three-kinds-of-job.md) and [verdict-first](verdict-first.md). The indexes remain. The debts and ladders, which were some of the costs here, are gone.
+
 ## Problem
 
 An outside study found that a `field` day cost 63 processor seconds, that a `target` day did not finish in 90 minutes, and that one step

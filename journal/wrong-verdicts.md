@@ -1,6 +1,6 @@
 # How often a good change is failed
 
-Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+**Partly superseded** by [one-rule](one-rule.md) and [wrong-first-verdicts](wrong-first-verdicts.md). The method is still used. The figures are of proofs that the gate no longer makes.
 
 A [ladder](ladder.md) had to be safer than the [proof in turn](proof-of-a-verdict.md) of release 0.4.0. The bar, in good changes failed per million suspects:
 

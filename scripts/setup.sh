@@ -117,6 +117,7 @@ install_pypi_tools() {
 
 install_npm_tools() {
     unpack_github_schemas || missing npm "the GitHub tests are skipped"
+    have jest || from_npm jest jest@30.5.2 || missing jest "the test of the recipe for npm is skipped"
     have turbo || from_npm turbo turbo@2.11.20 || missing turbo "the test of Turborepo's cache is skipped"
 }
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from tollgate.core import gate
 from tollgate.core.thresholds import THRESHOLDS
 from tollgate.local import ports
-from tollgate.worker.sandbox.host_lock import HOST_LOCK_VARIABLE
+from tollgate.worker.reaper.host_lock import HOST_LOCK_VARIABLE
 
 # Gates are remembered there for as long as their tokens exist, and each slows the start of every job.
 STATE = os.environ["XDG_STATE_HOME"] = tempfile.mkdtemp(prefix="tollgate-state-")
@@ -33,7 +33,7 @@ ports.cursor_file = lambda: PORT_CURSOR
 # These hold tests of a minute or so, and those of ten seconds or so. A missing name only costs time.
 LONGEST = (
     "tests/benchmarks/test_smallest_runs.py",
-    *(f"tests/cluster/test_{name}.py" for name in ("checkouts", "installation", "progress")),
+    *(f"tests/cluster/test_{name}.py" for name in ("checkouts", "installation", "progress", "recipes")),
     *(
         f"tests/forge/test_{name}.py"
         for name in ("actions", "clearance", "independent_check", "random_stacks")

@@ -2,7 +2,7 @@ import pytest
 
 from tollgate.base.config import Security
 from tollgate.base.errors import TollgateError
-from tollgate.local.certificate_names import names_host
+from tollgate.local.preflight import names_host
 
 
 @pytest.mark.parametrize("host", ["gate..invalid", ".gate.invalid", f"{'a' * 64}.invalid"])

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.test_config import LEAST
-from tollgate.base.config import load_config
+from tollgate.base.config_file import load_config
 from tollgate.base.errors import TollgateError
 
 BOTS = '[[classes]]\nname = "bots"\nmax_queued = 2\n'

@@ -5,7 +5,8 @@ import msgspec
 import pytest
 
 from tollgate.base import config as sections
-from tollgate.base.config import Security, load_config, parse_config
+from tollgate.base.config import Security
+from tollgate.base.config_file import load_config, parse_config
 from tollgate.base.errors import TollgateError
 from tollgate.runtime.net import listen_host
 
@@ -37,7 +38,9 @@ def test_the_example_shows_the_real_defaults():
     assert written.security.tokens_dir == str(EXAMPLE.resolve().parent / "tokens")
 
 
-@pytest.mark.parametrize("page", [EXAMPLE, ROOT / "docs" / "configuration.md"], ids=lambda page: page.name)
+@pytest.mark.parametrize(
+    "page", [EXAMPLE, ROOT / "docs/reference/configuration.md"], ids=lambda page: page.name
+)
 def test_every_key_is_documented(page):
     assert not KEYS - set(re.findall(r"\w+", page.read_text()))
 

@@ -29,13 +29,24 @@ def test_every_link_resolves():
 
 def test_every_page_that_code_or_an_alert_names_exists():
     files = [*(ROOT / "src").rglob("*.py"), *(ROOT / "deploy").rglob("*.*")]
-    pattern = r"\b(?:docs|journal)/[\w.-]+\.md(?:#[\w-]+)?"
+    pattern = r"\b(?:docs|journal)/[\w./-]+\.md(?:#[\w-]+)?"
     named = [(file, link) for file in files for link in re.findall(pattern, file.read_text())]
     assert named
     assert [(file, link) for file, link in named if not resolves(link, ROOT / "README.md")] == []
 
 
 def test_every_page_is_in_its_index():
-    for folder, index in (("docs", "README.md"), ("journal", "journal/README.md")):
+    for pattern, index in (("docs/**/*.md", "README.md"), ("journal/*.md", "journal/README.md")):
         listed = {Path(link).name for link in re.findall(r"\]\((\S+?\.md)", (ROOT / index).read_text())}
-        assert {page.name for page in (ROOT / folder).glob("*.md")} - listed <= {"README.md"}
+        assert {page.name for page in ROOT.glob(pattern)} - listed <= {"README.md"}
+
+
+def test_every_module_that_a_design_page_names_exists():
+    pattern = r"`([a-z_]+/[\w/]*(?:\.py)?)`"
+    named = {
+        name for page in (ROOT / "docs/design").glob("*.md") for name in re.findall(pattern, prose(page))
+    }
+    assert named
+    places = (ROOT, ROOT / "src/tollgate")
+    missing = {name for name in named if not any((place / name).exists() for place in places)}
+    assert missing <= {"origin/main", "refs/tollgate/"}

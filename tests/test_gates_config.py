@@ -5,11 +5,11 @@ import pickle
 import pytest
 from msgspec.structs import replace
 
-from tollgate.base.config import load_config
+from tollgate.base.config_file import load_config
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import Tenant, repository_of
 from tollgate.core.model import Pause
-from tollgate.core.pauses import Pauses
+from tollgate.core.pausing.pauses import Pauses
 from tollgate.core.state import State
 
 BASE = """

@@ -2,6 +2,7 @@
 
 import ast
 import graphlib
+import sys
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -42,7 +43,7 @@ LAYERS = {
 PARTS = {
     "git": ". mirror merge origin",
     "packs": ". publish",
-    "worker": "cache checkout sandbox . shell",
+    "worker": "reaper cache checkout secrets sandbox . shell",
     "coordinator": (
         "faults storage merging restore landing status history approvals service"
         " signin webhooks leadership http ."
@@ -137,6 +138,13 @@ def test_the_core_and_the_policies_import_no_input_or_output():
     pure = [module for module in FILES if within(module, ("tollgate.core", "tollgate.policy"))]
     imported = {name for module in pure for name in IMPORTS[module]}
     assert {name for name in imported if not within(name, ("tollgate", *PURE_LIBRARIES))} == set()
+
+
+def test_the_reaper_imports_only_itself_and_the_standard_library():
+    own = [module for module in FILES if within(module, ["tollgate.worker.reaper"])]
+    imported = {name for module in own for name in IMPORTS[module]}
+    assert imported
+    assert {name for name in imported if not within(name, [*own, *sys.stdlib_module_names])} == set()
 
 
 def test_the_independent_check_shares_no_code_with_the_gate():

@@ -5,7 +5,7 @@ import json
 import pytest
 from click.testing import CliRunner
 
-from tollgate.base.config import parse_config
+from tollgate.base.config_file import parse_config
 from tollgate.base.errors import TollgateError
 from tollgate.base.jobs_file import BadJobsFile, parse_jobs_file
 from tollgate.cli.main import main

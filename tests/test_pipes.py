@@ -6,7 +6,7 @@ import psutil
 import pytest
 import uvloop
 
-from tollgate.runtime.pipes import for_transport
+from tollgate.runtime.descriptors import for_transport
 
 
 class Closing(asyncio.Protocol):

@@ -7,8 +7,7 @@ import sys
 import pytest
 
 from tollgate.base.config import Config, Job, Repo, Security
-from tollgate.base.errors import TollgateError
-from tollgate.base.redaction import redact
+from tollgate.base.errors import TollgateError, redact
 from tollgate.forge.interface import ForgeError
 from tollgate.local.preflight import check_tokens
 from tollgate.runtime.git_auth import shown_url

@@ -12,7 +12,7 @@ from yarl import URL
 
 from tollgate.base.config import Security
 from tollgate.local.ports import reserve_url
-from tollgate.runtime import unsent
+from tollgate.runtime import net
 from tollgate.runtime.net import client_session, serve
 
 # More than the kernel's buffers take.
@@ -23,7 +23,7 @@ SHARED = bytes(REPLY_BYTES)
 @pytest.fixture(params=["http", "https"])
 async def server(request, tmp_path, monkeypatch):
     """It has room for two replies. Gives its address, and its CA."""
-    monkeypatch.setattr(unsent, "MOST_UNSENT_BYTES", 2 * REPLY_BYTES)
+    monkeypatch.setattr(net, "MOST_UNSENT_BYTES", 2 * REPLY_BYTES)
     authority, ca, own = trustme.CA(), str(tmp_path / "ca.pem"), str(tmp_path / "own.pem")
     authority.cert_pem.write_to_path(ca)
     authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(own)

@@ -59,6 +59,7 @@ def parser() -> argparse.ArgumentParser:
     load.add_argument("--drain", type=float, default=600, help="the most seconds to wait after that")
     load.add_argument("--sequels", type=int, default=2, help="how often each story of sequels.py plays")
     load.add_argument("--refused", type=int, default=0, help="how many changes the host refuses for good")
+    load.add_argument("--aimed", type=int, default=0, help="how many changes meet an outage of their own")
     load.add_argument("--without", nargs="+", default=[], metavar="STORY", help="stories to leave out")
 
     sub = command("trial", try_and_check, "start a gate here, load it, break it and check it", job, load)
@@ -70,14 +71,17 @@ def parser() -> argparse.ArgumentParser:
     sub.add_argument("--store", choices=("etcd", "sqlite"), default="etcd", help="the gate's")
     sub.add_argument("--coordinators", type=int, default=3, help="the gate's")
     sub.add_argument("--workers", type=int, default=96, help="the gate's")
+    sub.add_argument("--ci", action="store_true", help="a team's own CI takes the place of the workers")
     sub.add_argument("--rerun-lost-shards", action="store_true", help="the gate's")
     sub.add_argument("--nodes-per-process", type=int, help="workers that share a process")
 
-    sub = command("forge", lambda options: report(forge_trial.run(options), {}), "try a gate on a Gitea")
+    sub = command("forge", lambda options: report(*forge_trial.run(options)), "try a gate on a Gitea")
     sub.add_argument("folder", type=Path, help="a new one, for the gate and the evidence")
     sub.add_argument("--gitea", required=True, metavar="URL", help="one for trials: it gets new accounts")
     sub.add_argument("--admin-file", type=Path, required=True, help="it holds an admin's NAME:PASSWORD")
     sub.add_argument("--tollgate", default="tollgate", help="the command")
+    sub.add_argument("--load", type=float, default=0, help="seconds of load and faults, for the stories")
+    sub.add_argument("--seed", type=int, default=1, help="chooses that load and those faults")
     sub.add_argument("--drain", type=float, default=200, help="the most seconds to wait for the landings")
 
     sub = command("origin", lambda options: origin.create(options.folder), "make a new bare repository")
@@ -89,6 +93,7 @@ def parser() -> argparse.ArgumentParser:
 
     sub = command("record", trial.record, "load a new gate, and record it", job, load)
     sub.add_argument("--faults", nargs="+", choices=faults.ANYWHERE, default=[], help="in their order")
+    sub.set_defaults(ci=False)
     sub.add_argument("--api", required=True, help="the coordinators' URLs, with commas between")
     sub.add_argument("--tokens-dir", type=Path, required=True, help="the gate's")
     sub.add_argument("--ca", help="a CA file for TLS")

@@ -125,8 +125,8 @@ while [ -e "$1" ] && is_held; do
     sleep 0.3
 done
 
-# Half way, a test needs a service. It waits in silence while that hangs.
-ask_service() { service=$(curl --silent --fail --noproxy '*' --max-time 3 "$RECORDER"); }
+# Half way, a test needs a service. It waits in silence while that hangs. An outage may be aimed at one file.
+ask_service() { service=$(curl --silent --fail --noproxy '*' --max-time 3 "$RECORDER/$(printf ,%s */aimed-*)"); }
 sleep "$((ms / 2))e-3"
 until ask_service; do sleep 1; done
 if [ "$service" = hung ]; then

@@ -33,6 +33,7 @@ def schedule(options) -> list:
         plan += [(dice.uniform(0, options.duration), stories.rename) for _ in range(RENAMES)]
     plan += [(dice.uniform(0, options.duration), story) for story in SEQUELS * options.sequels]
     plan += [(dice.uniform(0, options.duration), stories.forbidden_file) for _ in range(options.refused)]
+    plan += [(dice.uniform(0, options.duration), stories.aimed_at) for _ in range(options.aimed)]
     plan = [(second, story) for second, story in plan if story.__name__ not in options.without]
     return sorted(plan, key=lambda entry: entry[0])
 
@@ -67,6 +68,7 @@ class Recorder:
             "selective",
             "runs_all_tests",
             "named_tests",
+            "ci",
         )
         chosen = {name: getattr(self.options, name) for name in settings}
         chosen["min_workers"] = self.options.min_workers or self.options.shards

@@ -166,6 +166,22 @@ def forbidden_file(client: Client) -> None:
     good(client)
 
 
+def aimed_at(client: Client) -> None:
+    """An outage that only its own test meets lasts until its verdict, which must then be overturned."""
+    aimed, files = client.recorder.reports.aimed_at, client.marker("aimed")
+    aimed.update(files)
+    change = client.approve(commit := client.commit(files))
+    client.approve(client.commit(parent=commit))
+    good(client)
+    client.ending(change)
+    aimed.difference_update(files)
+    while now() < client.recorder.deadline:
+        status, view = client.gate.settle("GET", f"/v1/changes/{change}")
+        if status != 200 or view["confirmation"] not in ("pending", "confirmed"):
+            return
+        time.sleep(1)
+
+
 def refusal(client: Client) -> None:
     def while_it_has_a_leader() -> None:
         """Without one, status rightly gives that as the reason for its pause."""
@@ -235,7 +251,9 @@ def red_main(client: Client) -> None:
         if status != 200 or change["state"] != "queued":
             return
         if change["position"] > 1:
-            client.promote(fix)
+            # A plain promotion stays behind an urgent change.
+            _, front = client.gate.settle("GET", "/v1/changes?limit=1")
+            client.promote(fix, urgent=any(each["urgent"] for each in front["changes"]))
         time.sleep(0.5)
 
 

@@ -6,7 +6,7 @@ import socket
 import time
 from pathlib import Path
 
-from verification import faults, network, origin
+from verification import ci, faults, network, origin
 from verification.checks.failures import SHORTEST_HANG_SECONDS
 from verification.local import LocalGate
 from verification.recorder import Recorder
@@ -47,6 +47,13 @@ def _configuration(options) -> str:
         tables["[[jobs]]"]["hang_after_seconds"] = SHORTEST_HANG_SECONDS
     if options.named_tests:
         tables["[[jobs]]"]["test_pattern"] = r"^FAILED (?P<test>\S+)"
+    if options.ci:
+        del tables["[[jobs]]"]
+        tables["[ci]"] = {
+            "checks": ci.check_names(options.shards),
+            "max_builds": options.workers // options.shards,
+            "runs_all_tests": options.runs_all_tests,
+        }
     lines = []
     for name, table in tables.items():
         lines += [name, *(f"{key} = {json.dumps(value)}" for key, value in table.items() if value)]
@@ -94,7 +101,9 @@ def run(options) -> None:
     options.tokens_dir = gate.folder / "tokens"
     options.hidden = [options.tokens_dir / "admin", gate.folder / "cluster.json", options.origin / "HEAD"]
     (folder / "settings.toml").write_text(_configuration(options))
-    shape = "--store", options.store, "--coordinators", options.coordinators, "--workers", options.workers
+    shape = "--store", options.store, "--coordinators", options.coordinators
+    if not options.ci:
+        shape += "--workers", options.workers
     if options.nodes_per_process:
         shape += "--nodes-per-process", options.nodes_per_process
     options.first_up = "--config", folder / "settings.toml", *shape
@@ -107,6 +116,9 @@ def run(options) -> None:
             if gate.release() == "0.1.0":
                 recorder.upgraded.clear()
             plan.insert(0, faults.upgrade)
+        if options.ci:
+            options.without += ci.LEFT_OUT
+            recorder.spawn(ci.Ci(recorder, job(options)).serve)
         recorder.run(lambda: _strike(faults.Scene(gate, recorder), plan))
     finally:
         reservation.close()

@@ -18,15 +18,15 @@ NO_ANSWER = 0
 # The request would undo an order, and must say that it came after that.
 UNDATED = 428
 UNSETTLED = (NO_ANSWER, 503)
-RIGHTS = ("viewer", "approver", "admin", "worker")
+RIGHTS = ("viewer", "approver", "admin", "worker", "ci")
 
 
 class Gate:
     def __init__(self, urls: list[str], tokens: Path, ca: str | None, tape: Tape, deadline: float) -> None:
         self.urls, self._tape, self._deadline = urls, tape, deadline
-        self._tokens = {right: (tokens / right).read_text().split()[0] for right in RIGHTS} | {
-            "none": "wrong"
-        }
+        files = (tokens / right for right in RIGHTS)
+        self._tokens = {file.name: file.read_text().split()[0] for file in files if file.exists()}
+        self._tokens["none"] = "wrong"
         self._tls = ssl.create_default_context(cafile=ca)
 
     def once(self, method: str, path: str, body=None, *, expect=None, right="admin", timeout=8.0, url=None):
@@ -82,12 +82,13 @@ class JobReports(ThreadingHTTPServer):
         # "up", "down" or "hung".
         self.service = "up"
         self.outage_met = threading.Event()
+        # It is down for a job that has one of these files, too.
+        self.aimed_at: set[str] = set()
         # A job that has one of these files waits, until that time at most.
         self.held: dict[str, float] = {}
         self.chain_builds: set[int] = set()
         self.failed_in_chain: set[str] = set()
         self.failing_chain_builds: queue.SimpleQueue[int] = queue.SimpleQueue()
-        # The test that a build of main alone has failed last, if it was no outage or flake that did.
 
     def handle_error(self, *request: object) -> None:
         """A job that is cancelled hangs up in mid-request."""
@@ -102,7 +103,8 @@ class _Report(BaseHTTPRequestHandler):
         self.send_response(200)
         self.end_headers()
         held = " ".join(path for path, until in self.server.held.copy().items() if now() < until)
-        self.wfile.write((held if self.path == "/held" else self.server.service).encode())
+        service = "down" if self.server.aimed_at & set(self.path.split(",")) else self.server.service
+        self.wfile.write((held if self.path == "/held" else service).encode())
 
     def do_POST(self) -> None:
         length = int(self.headers["Content-Length"])

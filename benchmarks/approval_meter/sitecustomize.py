@@ -17,9 +17,10 @@ def meter(out: Path) -> None:
 
     began, submit, file = defaultdict(dict), Admission.submit, out.open("a", buffering=1)
 
-    async def timed_submit(self, request, *arguments, **options):
+    async def timed_submit(self, vetted, **options):
+        request = vetted.request
         phases = began[request.commit] = {"waiting_to_fetch": time.monotonic()}
-        answer = await submit(self, request, *arguments, **options)
+        answer = await submit(self, vetted, **options)
         file.write(json.dumps([request.commit, phases | {"storing_and_replying": time.monotonic()}]) + "\n")
         return answer
 

@@ -3,16 +3,17 @@
 from collections.abc import Iterator
 from itertools import chain
 
+from tollgate.core.verdicts.main_health import SEARCH
+
 from experiments.released_scouted.beliefs import Beliefs
 from experiments.released_scouted.blame import Blame
 from experiments.released_scouted.evidence import Evidence, Symptom
 from experiments.released_scouted.rates import RUN_HORIZON, VERDICT_HORIZON, Rates
 from tollgate.base.config import Config
-from tollgate.base.projects import projects_of
+from tollgate.base.paths import projects_of
 from tollgate.core import records as r
 from tollgate.core.model import Build, Candidate, Change, ShardResult
 from tollgate.core.state import State
-from tollgate.core.verdicts.main_health import SEARCH
 
 # How far behind the head a new policy looks, and how many changes that did not merge it knows of there.
 RECALLED_IDS, REMEMBERED_DROPS = 8192, 1024

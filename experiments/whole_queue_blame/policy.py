@@ -1,4 +1,4 @@
-"""The scouted chain. Each round observes, infers, plans and allocates. docs/policies.md gives the theory."""
+"""The scouted chain. Each round observes, infers, plans and allocates."""
 
 import math
 from collections.abc import Generator, Iterator
@@ -6,6 +6,7 @@ from functools import partial
 
 import msgspec
 import numpy as np
+from tollgate.core.state_view import StateView
 
 from experiments.whole_queue_blame.inference.blame import Beliefs, Inference
 from experiments.whole_queue_blame.inference.clock import Clock
@@ -30,7 +31,6 @@ from tollgate.core import records as r
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Memory
-from tollgate.core.state_view import StateView
 from tollgate.policy.landing import end_front
 
 _NEWS = (r.Approved, r.BuildEnded, r.SymptomSeen, r.Landed, r.Rejected)

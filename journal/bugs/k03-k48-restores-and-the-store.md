@@ -9,7 +9,7 @@
 | Two volumes that are rolled back can lose writes (K6). | The store loses them, as any three members would. The gate lost none: it found the origin ahead, caught up and paused. `test_a_store_whose_volumes_went_back_catches_up_from_the_origin` shows it. Two live machines behind one name [lose a write](new-two-machines-one-member.md). |
 | A roll-back to 0.1.0 loses failures and withdrawals (K7). | [Fixed](062-roll-back-to-0-1.md). |
 | A SQLite process that is frozen in mid-write blocks all writes (K47). | Fixed: its coordinator replaces one that is stopped and has owed a reply for 5 s. A slow one is left alone, or it might never finish. `test_a_sqlite_process_that_is_frozen_is_replaced` shows it. |
-| The store stops for some seconds near its quota (K47). | It does. With data at 80% of 600 MiB, `benchmarks.store_busy` waited 31 s for one append, and both backups failed and said so. It then went on by itself. A gate with 16 MiB was filled until it stopped: approvals got 503, `status` said what to raise, and after that all 40 acknowledged changes landed. A quota is there to stop writes, so this stays, with the runbook's bound of 60%. |
+| The store stops for some seconds near its quota (K47). | It does. With data at 80% of 600 MiB, `experiments.store_busy` waited 31 s for one append, and both backups failed and said so. It then went on by itself. A gate with 16 MiB was filled until it stopped: approvals got 503, `status` said what to raise, and after that all 40 acknowledged changes landed. A quota is there to stop writes, so this stays, with the runbook's bound of 60%. |
 | A restarted member needs both others (K47). | Not tried again. It costs time and no answer, and is what keeps an old disk from voting. |
 | A guard died with nothing in its log (K48). | It did not recur in 30 rounds of `benchmarks.store_torture random` with seed 1, which lost none of 6,609 writes. Logging that raised on a full disk would fit, and has been mended. |
 | An empty member had not rejoined 90 s after a restore of three million rows (K48). | It rejoined in 57 s, in one run with 2.5 GiB. But the first try found a bug, below. |

@@ -24,4 +24,4 @@ Each row is one run of a real gate: 100 changes on four machines of two workers,
 
 A slow machine and a repaired one were not tried. The judgment of a machine decides only where builds go. A wrong one costs time: at most a quarter of the machines are taken out, never below `min_workers`, and each is tried again.
 Its one use in a verdict is to keep a retry away from a doubtful machine. Losses over a change's missing content count as a server's, which can't take a machine out of service.
-A machine that spoils fewer than about 40% of its builds is still seldom noticed, and its failures then count as flakes. The [runbook](../../docs/runbook.md#sick-machines) states the rules. Nothing was changed, so there is no test and no cost.
+A machine that spoils fewer than about 40% of its builds is still seldom noticed, and its failures then count as flakes. The [runbook](../../docs/operate/runbook.md#sick-machines) states the rules. Nothing was changed, so there is no test and no cost.

@@ -18,7 +18,7 @@
 - One time for the whole repository. A webhook about one pull request would then excuse another whose webhook was still on its way.
 - Withdrawing each at its own turn, with no further wait. Each withdrawal restarts the builds behind it, which costs more than the wait.
 
-**Measured.** In `python -m benchmarks.blind_spells --outages 100`, with one seed, a 5 s failover now asks 0.26 people, where it asked 0.35. Those are the ones who comment during it.
+**Measured.** In `python -m experiments.blind_spells --outages 100`, with one seed, a 5 s failover now asks 0.26 people, where it asked 0.35. Those are the ones who comment during it.
 
 **A test that failed once.** The random test of stacks timed out on the stand-in. A branch was forced in an outage, in the second of its opening, so its log was not whole and the gate asked about a commit, as the rule says.
 Nobody in that story ever answered. Now its people answer each question once, and only for a pull request that may land and whose parents have landed. Its seed, acts and assertions are the same.

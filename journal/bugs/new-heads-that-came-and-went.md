@@ -28,7 +28,7 @@ Guessing the old name from the commits was rejected: a top's branch can start at
 
 The renamed branch was fixed later, and the rest was narrowed: see [new-heads-in-a-hidden-log](new-heads-in-a-hidden-log.md).
 
-These repairs were measured together with those for erased cancels, forced pushes and a second gate, by `python -m benchmarks.pull_requests --count 6`, in three alternating runs on 32 idle cores.
+These repairs were measured together with those for erased cancels, forced pushes and a second gate, by `python -m experiments.pull_requests --count 6`, in three alternating runs on 32 idle cores.
 
 | For each pull request | 53d508d | c11ef82 |
 | --- | --- | --- |

@@ -28,6 +28,8 @@ class EarlyVerdict:
     is_control_on_its_main: bool = True
     is_the_same_tree: bool = True
     is_in_turn: bool = True
+    # A backup holds its builds, and the verdict itself comes back from the origin.
+    is_restored: bool = False
 
     def tell(self) -> None:
         story = self.story
@@ -46,9 +48,30 @@ class EarlyVerdict:
             failures.append(self._ran(outcome="failed", **like))
         passed = self._ran(behind) if self.is_awaited else None
         cited = {"failures": failures, "controls": controls, "control": controls[0]}
-        story.reject(self._change, failures[0], is_pending=True, whole_results=True, **cited)
-        story.land(passed or self._ran(behind), behind)
+        if self.is_restored:
+            self._recover(failures[0])
+        else:
+            story.reject(self._change, failures[0], is_pending=True, whole_results=True, **cited)
+            story.land(passed or self._ran(behind), behind)
         self._end(failures[0], controls[0])
+
+    def _recover(self, deciding: int) -> None:
+        story, change = self.story, self._change
+        planned = next(
+            each for each in story.events if each["type"] == "planned" and each["build"] == deciding
+        )
+        told = {"id": change, "commit": story.commits[change], "state": "failed", "reason": "tests"}
+        told |= {
+            "build": deciding,
+            "confirmation": "pending",
+            "failed_on": self._main,
+            "ended_at": planned["at"],
+        }
+        build = {"id": deciding, "job": planned["job"], "planned_at": planned["at"]}
+        story.record("restored", next_change=10, next_build=len(story.builds) + 1)
+        ending = {"change": told, "build": build, "tree": story.tree(story.builds[deciding][1])}
+        story.record("recovered", change=change, ending=ending)
+        story.record("caught_up")
 
     def _end(self, first: int, control: int) -> None:
         story, change = self.story, self._change

@@ -4,6 +4,7 @@ import pytest
 
 from tests.audit.appeal import Appeal
 from tests.audit.story import Story
+from tollgate.audit.proofs import EARLIER_PROOF
 
 TOO_FEW = "too few passes of its tree, or by replayed ones"
 DOCTORED = [
@@ -28,7 +29,7 @@ DOCTORED = [
 def test_an_honest_appeal_passes_wherever_its_record_is_trimmed(tmp_path):
     Appeal(story := Story(tmp_path)).tell()
     findings = story.audit()
-    assert (findings.breaches, findings.unchecked) == ([], {})
+    assert (findings.breaches, findings.unchecked) == ([], {EARLIER_PROOF: 1})
     assert findings.checked["overturned"] and findings.checked["returned"]
     for _ in range(len(story.events) // 7):
         del story.events[:7]

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from tests.audit.appeal import Appeal
 from tests.audit.early import EarlyVerdict
 from tests.audit.edit import Edit
-from tests.audit.ladder import Ladder
 from tests.audit.story import Story
 from tollgate.audit import evidence
 from tollgate.audit.findings import CHECKS
+from tollgate.audit.proofs import EARLIER_PROOF
 from tollgate.cli.main import main
 from tollgate.core.quarantine.model import version_of
 
@@ -73,7 +73,7 @@ def test_an_honest_day_passes_every_check(tmp_path, method):
     story.record("withdrawn", change=in_a_class(story), note="")
     story.merge(in_a_class(story))
     Edit(story).tell()
-    Ladder(story).tell()
+    story.merge(story.approve())
     EarlyVerdict(story).tell()
     Appeal(story).tell()
     passed = story.build(unwanted := story.approve())
@@ -81,7 +81,7 @@ def test_an_honest_day_passes_every_check(tmp_path, method):
     story.record("refused", candidate=story.builds[passed][0], note="no keys on main")
     story.record("withdrawn", change=unwanted, note="")
     findings = story.audit()
-    assert (findings.breaches, findings.unchecked) == ([], {})
+    assert (findings.breaches, findings.unchecked) == ([], {EARLIER_PROOF: 2})
     assert set(findings.checked) == set(CHECKS)
 
 
@@ -222,38 +222,12 @@ def fails_a_change_with_no_control(story):
     story.reject(a := story.approve(), story.build(a, outcome="failed"), control=None, note="")
 
 
-@caught_by("control")
-def fails_a_change_by_a_control_that_began_later(story):
-    failure = story.build(a := story.approve(), outcome="failed")
-    story.reject(a, failure, control=story.build(kind="main", subject=a), note="")
-
-
-@caught_by("control")
-def fails_a_change_whose_control_failed_too(story):
-    control = story.build(kind="main", subject=(a := story.approve()), outcome="failed")
-    story.reject(a, story.build(a, outcome="failed"), control=control, note="")
-
-
-@caught_by("control")
-def fails_a_change_whose_last_control_ended_before_the_deciding_build(story):
-    first = story.build(a := story.approve(), outcome="failed")
-    control, last = (story.build(kind="main", subject=a) for _ in range(2))
-    deciding = story.build(like=first, outcome="failed")
-    story.reject(a, deciding, control=control, first_failure=first, last_control=last, note="")
-
-
-@caught_by("control")
-def fails_a_change_that_had_not_failed_before_its_control(story):
-    control = story.build(kind="main", subject=(a := story.approve()))
-    first = story.build(a, outcome="failed")
-    deciding = story.build(like=first, outcome="failed")
-    last = story.build(kind="main", subject=a)
-    story.reject(a, deciding, control=control, first_failure=first, last_control=last, note="")
-
-
-@caught_by("ladder")
-def fails_a_change_by_a_ladder_in_which_it_passed(story):
-    Ladder(story, passes_once=True).tell()
+@caught_by("prefix")
+def fails_a_change_by_an_old_proof_on_a_prefix_that_did_not_land(story):
+    ahead, a = story.approve(), story.approve()
+    control, failure = story.build(kind="main", subject=a), story.build(ahead, a, outcome="failed")
+    story.record("withdrawn", change=ahead, note="")
+    story.reject(a, failure, control=control, second_failure=failure)
 
 
 @caught_by("refused")

@@ -60,3 +60,13 @@ def test_an_honest_one_passes_wherever_its_record_is_trimmed(tmp_path, ending):
 def test_a_doctored_one_is_caught(tmp_path, how, breach):
     EarlyVerdict(story := Story(tmp_path), **how).tell()
     assert any(breach in each.text for each in story.audit().breaches)
+
+
+@pytest.mark.parametrize(
+    ("how", "breach"),
+    [({}, None), ({"is_the_same_tree": False}, NOT_ITS_OWN), ({"later_controls": 3}, "too few passes")],
+)
+def test_after_a_restore_its_proof_may_cite_the_builds_that_the_backup_held(tmp_path, how, breach):
+    EarlyVerdict(story := Story(tmp_path), is_restored=True, **how).tell()
+    breaches = [each.text for each in story.audit().breaches]
+    assert any(breach in each for each in breaches) if breach else breaches == []

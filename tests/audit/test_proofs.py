@@ -10,6 +10,7 @@ from msgspec import json
 
 from tests.stories.timed import LARGE, SMALL, TimedStory
 from tollgate.audit.findings import Findings
+from tollgate.audit.proofs import EARLIER_PROOF
 from tollgate.audit.record_checks import replay
 
 # The record of the same story, from when a large pool proved a failure by a ladder.
@@ -20,6 +21,8 @@ LADDER = "ladder"
 def true_record(workers):
     if workers == LADDER:
         log = gzip.decompress(Path(__file__).with_name("ladder-record.jsonl.gz").read_bytes()).splitlines()
+        # It was recorded after the format was raised, and before ladders went. No release wrote such a one.
+        log[0] = log[0].replace(b'"format":7', b'"format":6')
     else:
         gate = TimedStory(workers=workers, confirm_first=True)
         gate.approve("B", effect="breaks")
@@ -47,13 +50,6 @@ class Record:
         for planned in self.all("planned", purpose=purpose)[which]:
             self.all("build_ended", build=planned["build"])[0].update(state=state, reason=reason)
 
-    def keeps_failures(self, count, failed_sentries=0):
-        """In the ladder, where the queue's own builds count too."""
-        (opened,) = self.all("ladder_opened")
-        own = sum(each["index"] > opened["index"] for each in self.all("planned", purpose="queue"))
-        self.ends("ladder", slice(count - own, None), "cancelled")
-        self.ends("sentry", slice(failed_sentries), "failed", "tests")
-
     @property
     def breaches(self):
         replay(self.events, findings := Findings())
@@ -63,6 +59,8 @@ class Record:
 ANY_POOL = {
     "had failed before": lambda it: it.edits("build_ended", "first_failure", state="cancelled", reason=None),
     "no whole control": lambda it: it.edits("planned", "control", focus={"tests": ["B"]}),
+    "is no whole control": lambda it: it.edits("planned", "control", only=[0]),
+    "control that passed": lambda it: it.edits("build_ended", "control", state="failed", reason="tests"),
     "on its exact prefix": lambda it: it.edits("planned", "last_control", subject=None),
     "not after a failure and a pass": lambda it: it.cites("first_failure", "build"),
     "before another pass": lambda it: it.cites("last_control", "control"),
@@ -73,11 +71,11 @@ FALSEHOODS = [
     *((workers, *each) for workers in (SMALL, LARGE, LADDER) for each in ANY_POOL.items()),
     (SMALL, "too few failures", lambda it: it.ends("queue", slice(-1, None), "cancelled")),
     (SMALL, "too few passes", lambda it: it.ends("control", slice(-1, None), "cancelled")),
-    (SMALL, "no complete ladder", lambda it: it.cites("second_failure", "build")),
-    (LADDER, "did not fail 12 times", lambda it: it.keeps_failures(11)),
-    (LADDER, "did not fail 16 times", lambda it: it.keeps_failures(15, failed_sentries=1)),
-    (LADDER, "two sentries in a row", lambda it: it.ends("sentry", slice(2), "failed", "tests")),
-    (LADDER, "passed in its ladder", lambda it: it.ends("ladder", slice(1), "passed")),
+    (
+        SMALL,
+        "too few",
+        lambda it: (it.cites("second_failure", "build"), it.ends("queue", slice(-1, None), "lost")),
+    ),
 ]
 
 
@@ -89,3 +87,9 @@ def test_it_objects(workers, objection, falsify):
     assert not record.breaches
     falsify(record)
     assert objection in str(record.breaches)
+
+
+def test_the_counts_of_a_ladder_are_listed_as_unchecked():
+    replay(Record(LADDER).events, findings := Findings())
+    assert (findings.breaches, findings.unchecked) == ([], {EARLIER_PROOF: 1})
+    assert findings.checked["prefix"] and findings.checked["control"]

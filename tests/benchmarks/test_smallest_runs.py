@@ -9,8 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from benchmarks import clearing
-from tests.cluster.harness import ROOT, Project
+from tests.cluster.harness import ROOT
 from tollgate.lab.workloads.workload import Approve, Header, Workload, save_workload
 
 BENCHMARKS = ROOT / "benchmarks"
@@ -43,10 +42,6 @@ def test_every_benchmark_has_a_run():
     assert programs - {"policies"} == {name.removeprefix("test_") for name in globals()} & programs
 
 
-def test_bounds():
-    assert "| smoke | in_order | 2 |" in run("bounds", "smoke", "--seeds=1")
-
-
 def test_job_paths():
     assert "**/*.go" in run("job_paths", "diffs", "--files=500")
     assert "without" in run("job_paths", "waits", "--job-seconds=0", "--burst=2", "--repeats=1")
@@ -77,20 +72,8 @@ def test_backlog():
     assert int(run("backlog", "20", "--seeds=1", "--jobs=1").split()[1]) > 0
 
 
-def test_blind_spells():
-    assert int(run("benchmarks.blind_spells", "--outages=1").split()[0]) > 0
-
-
 def test_checkout_cost():
     assert "git status" in run("benchmarks.checkout_cost", "--files=20", "--differing=2")
-
-
-def test_clearing():
-    assert any(0.5 < each < 2 for each in filter(None, clearing.ratios(20, 2, "classic", 1)))
-
-
-def test_webhooks():
-    assert "slack: " in run("benchmarks.webhooks", "--changes=10", "--kills=1")
 
 
 def test_readers():
@@ -114,17 +97,9 @@ def test_github(three_changes):
     assert not json.loads(run("github", three_changes, "--hour=0", "--speed=60"))["promises broken"]
 
 
-def test_pull_requests():
-    assert run("pull_requests", "--count=1", PAUSE_SECONDS=0).count("seconds to merged") == 2
-
-
 def test_history():
     output = run("history", "--store=sqlite", "--changes=100", STARTS=1, TIMINGS=1, LOOKUPS=100)
     assert "100 ended changes: start-up" in output
-
-
-def test_large_approval():
-    assert json.loads(run("large_approval", "--megabytes=1", BEFORE=1, AFTER=5))["large"]["verdict"] > 0
 
 
 def test_latency():
@@ -134,10 +109,6 @@ def test_latency():
 def test_leader_turns():
     figures = json.loads(run("leader_turns", "--queued=10", "--workers=8", "--seconds=0.1"))
     assert figures["terms"] >= 1 and len(figures["healthz_p50_p99_max"]) == 4
-
-
-def test_partners():
-    assert "| smoke | " in run("partners", "smoke", "--seeds=1", "--processes=1")
 
 
 def test_dispatch():
@@ -185,15 +156,6 @@ def test_tails():
     assert "minutes of the tail" in run("benchmarks.tails", "smoke", "--seeds=1", "--jobs=1")
 
 
-def test_real_history(tmp_path):
-    project = Project(tmp_path, {"a/first.py": "", "docs/first.md": ""})
-    for number, path in enumerate(("a/one.py", "docs/two.md", "src/it/core/three.py", "a/four.py")):
-        project.branch(f"step{number}", {path: "pass\n"}, on="HEAD", push=False)
-    options = (f"--repo={project.clone}", "--commits=4", "--workers=6", "--speed=40")
-    figures = json.loads(run("real_history", *options))
-    assert (figures["merged"], figures["failed"], figures["wrong"]) == (4, 1, [])
-
-
 def test_real_suite():
     """One quick file stands in for the suite, so the planted defects go unseen."""
     quick = "-m pytest -p no:cacheprovider tests/test_utils.py"
@@ -222,10 +184,6 @@ def test_store_bound():
     assert json.loads(last)["after a restore"]["asked"] == 5
 
 
-def test_store_busy():
-    assert "records a second" in run("store_busy", "--store=sqlite", "--seconds=1")
-
-
 def test_store_scale():
     assert "restore over it" in run("store_scale", "archive", "--store=sqlite", "--rows=1000")
 
@@ -242,10 +200,6 @@ def test_storm():
     assert (figures["merged"], figures["failed"], figures["packs"]["machines"]) == (13, 1, 2)
 
 
-def test_stacks():
-    assert "squash stack: " in run("stacks", CHANGES=2)
-
-
 def test_unsteady_changes():
     assert "| large pool | " in run("unsteady_changes", "--case=large pool", "--days=1", "--jobs=1")
 
@@ -253,10 +207,6 @@ def test_unsteady_changes():
 def test_wrong_verdicts():
     assert run("wrong_verdicts", "--worlds=^flapping$", "--suspects=3", "--jobs=1").count("/3") == 3
     assert run("wrong_verdicts", "--pool=40", "--suspects=3", "--jobs=1").count("/3 + ") == 8
-
-
-def test_signing():
-    assert run("signing", COMMITS=1, KINDS=["ed25519"]).startswith("ed25519: ")
 
 
 def test_paced_pushes():

@@ -57,18 +57,18 @@ async def test_an_ailing_cell_tells_its_workers(cell):
 async def test_a_leader_goes_with_its_token(cell, tmp_path):
     hub, dial = cell
     await dial("cluster", epoch=1, url=LEADER)
-    await until(lambda: hub.desks.default.leader, 10)
+    await until(lambda: hub.gates.default.leader, 10)
     (tmp_path / "cluster").write_text("a-longer-token-in-its-place")
-    await until(lambda: hub.drop_revoked() or not hub.desks.default.leader, 10)
+    await until(lambda: hub.drop_revoked() or not hub.gates.default.leader, 10)
 
 
 async def test_a_restarted_cell_obeys_a_leader_at_an_old_address_until_a_listed_one_comes(cell):
     hub, dial = cell
-    hub.desks.default._unlisted_from = 0
+    hub.gates.default._unlisted_from = 0
     await dial("cluster", epoch=9, url="http://an-old-address:1")
-    await until(lambda: hub.desks.default.leader, 10)
+    await until(lambda: hub.gates.default.leader, 10)
     await dial("cluster", epoch=1, url=LEADER)
-    await until(lambda: hub.desks.default.leader_url == LEADER, 10)
+    await until(lambda: hub.gates.default.leader_url == LEADER, 10)
     with pytest.raises(aiohttp.WSServerHandshakeError, match="409"):
         await dial("cluster", epoch=9, url="http://an-old-address:1")
 
@@ -78,7 +78,7 @@ async def test_a_coordinator_that_is_not_listed_does_not_take_the_cell(cell):
     await dial("cluster", epoch=1, url=LEADER)
     with pytest.raises(aiohttp.WSServerHandshakeError, match="409"):
         await dial("cluster", epoch=2, url="http://a-copy-of-the-gate:1")
-    assert (bool(hub.desks.default.leader), hub.desks.default.leader_url) == (True, LEADER)
+    assert (bool(hub.gates.default.leader), hub.gates.default.leader_url) == (True, LEADER)
 
 
 async def test_a_cell_passes_reports_on_as_they_came_and_skips_what_it_cannot_read(cell):
@@ -88,7 +88,7 @@ async def test_a_cell_passes_reports_on_as_they_came_and_skips_what_it_cannot_re
     await worker.send_bytes(msgspec.msgpack.encode([known | {"novelty": 1}]))
     while b"novelty" not in await leader.receive_bytes(timeout=10):
         pass
-    batch = [{"type": "Novelty"}, {"type": "Forward", "worker": "a", "order": "the order"}]
+    batch = [{"type": "Novelty"}, {"type": "Forward", "worker": "a", "command": "the order"}]
     await leader.send_bytes(msgspec.msgpack.encode(batch))
     while b"the order" not in await worker.receive_bytes(timeout=10):
         pass

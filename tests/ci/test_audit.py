@@ -5,7 +5,7 @@ import pytest
 from tollgate.audit.checks import audit
 from tollgate.audit.evidence import Evidence
 from tollgate.audit.shell import Git
-from tollgate.core.verdicts import ci_losses
+from tollgate.core.losses import ci_losses
 
 
 def breached(site, events) -> set[str]:

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.coordinator.rig import until
-from tollgate.core.verdicts.order import Order, begins_after
+from tollgate.core.proof.four_steps import Proof, begins_after
 
 
 async def outlasts_the_outage(site, ci, commit):
@@ -90,4 +90,4 @@ async def test_a_last_control_does_not_count_for_being_reported_late(site, ci):
     site.current.leader.engine.now._offset += 60
     await ci.report(held["main"], "passed")
     deciding = state.builds[held["chain"].build]
-    assert not Order.of(state, state.candidates[deciding.candidate]).last_control(deciding)
+    assert not Proof.of(state, state.candidates[deciding.candidate]).last_control(deciding)

@@ -9,7 +9,7 @@ import pytest
 
 from tests.ci.rig import FOLDER, NEIGHBOUR, honest
 from tests.coordinator.rig import until
-from tollgate.ci.crowding import NOTICE, Crowding
+from tollgate.ci.tracker import NOTICE, Crowding
 from tollgate.runtime.tasks import race
 
 LOOKS_IN_A_RUN = 20
@@ -73,12 +73,12 @@ async def test_the_try_that_could_fail_a_change_runs_alone(site, ci, monkeypatch
         for pushed in sorted(set(ci.branches()) - ended, key=lambda each: each.build):
             ended.add(pushed)
             files = ci.host.git("ls-tree", "-r", "--name-only", pushed.commit)
-            followed, is_cancelled = pool._follower.builds.get(pushed.build), "slow" in files
-            if followed and followed.build.change == 1:
+            tracked, is_cancelled = pool._tracker.builds.get(pushed.build), "slow" in files
+            if tracked and tracked.build.change == 1:
                 await site.approve(site.host.change(f"quick{next(names)}"))
-                await until(lambda followed=followed: followed.is_crowded or pool._room <= 0)
-                were_crowded.append(followed.is_crowded)
-                is_cancelled &= followed.is_crowded
+                await until(lambda tracked=tracked: tracked.is_crowded or pool._room <= 0)
+                were_crowded.append(tracked.is_crowded)
+                is_cancelled &= tracked.is_crowded
             await ci.report(pushed, "error" if is_cancelled else honest(pushed, files))
     assert (await ci.finish(1), were_crowded) == ([ending], [*[True] * 5, False])
 
@@ -87,13 +87,13 @@ async def test_the_try_that_could_fail_a_change_runs_alone(site, ci, monkeypatch
 async def test_a_hang_takes_six_tries_and_a_silent_cancel_fails_nobody(site, ci, silence):
     site.configure("ci", max_builds=4)
     leader, tries = (await site.elect()).leader, set()
-    state, follower = leader.engine.state, leader.pool._follower
+    state, tracker = leader.engine.state, leader.pool._tracker
     for name in ("first", *"abc"):
         await site.approve(site.host.change(name))
     while state.queue:
         await until(lambda: not leader.pool._queued or leader.pool._room <= 0)
-        await until(lambda: all(each.pushed_at < math.inf for each in follower.builds.values()))
-        live = {each.run.commit: each.build for each in follower.builds.values() if each.build.live}
+        await until(lambda: all(each.pushed_at < math.inf for each in tracker.builds.values()))
+        live = {each.run.commit: each.build for each in tracker.builds.values() if each.build.live}
         running = sorted((each for each in ci.branches() if each.commit in live), key=lambda each: each.build)
         for pushed in running:
             hangs = "first" in ci.host.git("ls-tree", "-r", "--name-only", pushed.commit)
@@ -101,9 +101,9 @@ async def test_a_hang_takes_six_tries_and_a_silent_cancel_fails_nobody(site, ci,
             await ci.report(pushed, "running" if is_silent else "passed")
             if (live[pushed.commit].kind, live[pushed.commit].change) == ("chain", 1):
                 tries.add(pushed)
-            if is_silent and (followed := follower.builds.get(pushed.build)):
-                followed.pushed_at -= site.config.ci.timeout_seconds
-                follower._began_at = 0
+            if is_silent and (tracked := tracker.builds.get(pushed.build)):
+                tracked.pushed_at -= site.config.ci.timeout_seconds
+                tracker._began_at = 0
         await until(lambda running=running: {*running}.isdisjoint(ci.branches()))
         await asyncio.sleep(0)
     first = "unbuildable" if silence == "a hang" else "merged"

@@ -9,7 +9,7 @@ from tests.coordinator.rig import until
 from tests.git.conftest import leader, leaders  # noqa: F401
 from tests.git.rig import Host, run_git
 from tollgate.base.config import Ci
-from tollgate.ci import parents
+from tollgate.ci import preparer
 from tollgate.core.model import Build
 
 EVERY_FILE = "every file"
@@ -91,7 +91,7 @@ async def test_a_made_parent_outlasts_a_sweep(host, leader, monkeypatch, when): 
         return (main.commit,), False
 
     if when == "while it is made":
-        monkeypatch.setattr(parents, "Turns", lambda: SimpleNamespace(take=sweep))
+        monkeypatch.setattr(preparer, "Turns", lambda: SimpleNamespace(take=sweep))
     build = Build(
         id=1,
         kind="main",
@@ -103,7 +103,7 @@ async def test_a_made_parent_outlasts_a_sweep(host, leader, monkeypatch, when): 
         shards=1,
         planned_at=0,
     )
-    maker = parents.Parents(Ci(checks=("test",)), leader.mirror, plain_diff)
+    maker = preparer.Parents(Ci(checks=("test",)), leader.mirror, plain_diff)
     made = await maker.make(build, main.tree)
     await sweep()
     assert upkeep.sweeps == 1

@@ -181,11 +181,11 @@ async def test_a_failure_on_the_forge_after_the_landing_is_found_with_no_webhook
 
 
 async def test_a_build_whose_results_can_never_be_read_is_lost_with_no_blame(site, ci, forge, monkeypatch):
-    monkeypatch.setattr("tollgate.ci.follower.RETRY_SECONDS", 0.02)
+    monkeypatch.setattr("tollgate.ci.tracker.RETRY_SECONDS", 0.02)
     forge.history.side_effect = ForgeError("it refuses this commit")
     await ci.report(pushed := await ci.next(), "passed")
-    followed = site.current.leader.pool._follower.builds[pushed.build]
-    await until(lambda: max(followed.pushed_at, followed.unreadable_at) < math.inf)
+    tracked = site.current.leader.pool._tracker.builds[pushed.build]
+    await until(lambda: max(tracked.pushed_at, tracked.unreadable_at) < math.inf)
     site.current.leader.engine.now._offset += site.config.ci.timeout_seconds + 1
     assert "can't be read: it refuses this commit" in (await ci.ended(pushed)).note
     assert not site.current.leader.engine.state.builds[pushed.build].aborted_on

@@ -11,11 +11,11 @@ import pytest
 from tests.ci.rig import Pushed, honest
 from tests.coordinator.rig import loop_runs_dry, until
 from tollgate.base.errors import NotFound, TollgateError
-from tollgate.ci import follower
+from tollgate.ci import tracker
 from tollgate.core.ci_runs import NOT_STARTED, Check, CiRun
 from tollgate.core.gate import Gate
+from tollgate.core.losses import ci_losses
 from tollgate.core.model import ShardResult
-from tollgate.core.verdicts import ci_losses
 from tollgate.forge.ci_checks import ForgeChecks
 from tollgate.forge.ci_reports import CheckResult
 
@@ -110,10 +110,10 @@ async def test_two_jobs_that_report_under_one_name_pass_nothing(ci):
 
 
 async def test_a_ci_that_loses_every_build_gets_a_rest(site, ci, monkeypatch):
-    monkeypatch.setattr(follower, "LONGEST_REST_SECONDS", 15)
+    monkeypatch.setattr(tracker, "LONGEST_REST_SECONDS", 15)
     await ci.report(first := await ci.begin(max_builds=1), "error")
     second, leader = await ci.next(first), site.current.leader
-    leader.pool._follower._losses_in_a_row = 9
+    leader.pool._tracker._losses_in_a_row = 9
     await ci.report(second, "error")
     await ci.ended(second)
     await until(lambda: leader.pool._queued)
@@ -257,12 +257,12 @@ async def test_only_the_first_and_last_tries_of_a_hang_take_the_whole_timeout(si
     while len(limits) < 6:
         await until(lambda: pushed not in ci.branches())  # noqa: B023
         pushed = await ci.next(kind=None)
-        followed = leader.pool._follower.builds[pushed.build]
-        await until(lambda: followed.pushed_at < math.inf)  # noqa: B023
+        tracked = leader.pool._tracker.builds[pushed.build]
+        await until(lambda: tracked.pushed_at < math.inf)  # noqa: B023
         if pushed.kind == "main":
             await ci.report(pushed, "passed")
             continue
-        limits.append(min(followed.hang_seconds, 7200))
+        limits.append(min(tracked.hang_seconds, 7200))
         await ci.report(pushed, last if len(limits) == 6 else "running")
         leader.engine.now._offset += limits[-1]
     assert limits == [7200, 600, 600, 600, 600, 7200]
@@ -307,7 +307,7 @@ async def test_a_pass_whose_fellow_jobs_the_forge_does_not_show_loses_the_build(
     await ci.report(pushed, "passed")
     await until(lambda: forge.read.called)
     assert (await ci.build(pushed)).state == "running"
-    leader.engine.now._offset += follower.DOUBT_SECONDS
+    leader.engine.now._offset += tracker.DOUBT_SECONDS
     lost = await ci.ended(pushed)
     assert lost.state == "lost" and "no webhook came" in lost.note
     assert not leader.engine.state.builds[pushed.build].ci.was_tried
@@ -319,7 +319,7 @@ async def test_a_new_leader_does_not_doubt_the_very_pass_that_the_last_had_verif
         forge, pool = quiet_forge(), site.current.leader.pool
         forge.strays.return_value, forge.read.return_value = [], [*results]
         pool.read_from(forge)
-        pool._follower._read(pool._follower.builds[pushed.build], [*results])
+        pool._tracker._read(pool._tracker.builds[pushed.build], [*results])
 
     pushed = await ci.begin(checks=("lint", "test"))
     forge_shows(CheckResult(name="lint", state="passed", url="https://ci/1"))
@@ -328,7 +328,7 @@ async def test_a_new_leader_does_not_doubt_the_very_pass_that_the_last_had_verif
     await site.elect()
     lint = CheckResult(name="lint", state="passed", url=url, doubt="no webhook came")
     forge_shows(lint, CheckResult(name="test", state="passed"))
-    site.current.leader.engine.now._offset += follower.DOUBT_SECONDS
+    site.current.leader.engine.now._offset += tracker.DOUBT_SECONDS
     assert (await ci.ended(pushed)).state == ending
 
 

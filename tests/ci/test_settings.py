@@ -1,6 +1,6 @@
 import pytest
 
-from tollgate.base.config import parse_config
+from tollgate.base.config_file import parse_config
 from tollgate.base.errors import TollgateError
 
 REPO = '[repo]\nurl = "/srv/repo.git"\n'

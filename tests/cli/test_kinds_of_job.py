@@ -5,10 +5,10 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.harness import Gate, Project, tollgate
-from tollgate.base.config import parse_config
+from tollgate.base.config_file import parse_config
 from tollgate.base.errors import TollgateError
 from tollgate.core.model import Pause
-from tollgate.core.pause_wording import pause_in_words, red_main_in_words
+from tollgate.core.pausing.wording import pause_in_words, red_main_in_words
 
 REPO = '[repo]\nurl = "origin"\n'
 JOB, CI = '[[jobs]]\nname = "unit"\ncommand = "test"\n', '[ci]\nchecks = ["test"]\n'

@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from tollgate.local.cluster import LocalCluster
-from tollgate.worker.sandbox.host_lock import HOST_LOCK_VARIABLE
+from tollgate.worker.reaper.host_lock import HOST_LOCK_VARIABLE
 
 ROOT = Path(__file__).parent.parent.parent
 DEADLINE_SECONDS = 120

@@ -36,7 +36,7 @@ TROUBLES = {
 
 def test_the_alerts_use_real_metrics_and_link_to_the_runbook(gate):
     served = set(re.findall(r"(?m)^tollgate_(\w+)", gate.up().get("/metrics")))
-    headings = re.findall(r"(?m)^## (.*)", (ROOT / "docs" / "runbook.md").read_text())
+    headings = re.findall(r"(?m)^## (.*)", (ROOT / "docs/operate/runbook.md").read_text())
 
     assert set() < NAMES <= served
     assert set(re.findall(r"runbook.md#(.*)", ALERTS.read_text())) <= {

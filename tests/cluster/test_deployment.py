@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from tests.cluster.harness import ENVIRONMENT, TOLLGATE, Api, Gate, refusal, tollgate, until
-from tollgate.base.config import load_config
+from tollgate.base.config_file import load_config
 from tollgate.local.ports import reserve_ports
 
 

@@ -8,7 +8,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from tests.cluster.harness import ROOT, run, until
 from tollgate.base.config import Ci
 
-PAGE = (ROOT / "docs" / "existing-ci.md").read_text()
+PAGE = (ROOT / "docs/operate/existing-ci.md").read_text()
 
 
 def example(language: str, word: str) -> str:

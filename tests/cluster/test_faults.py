@@ -9,7 +9,7 @@ import pytest
 
 from tests.cluster.harness import until
 from tollgate.base.config import Config, Job, Repo
-from tollgate.coordinator.leadership.connectivity import STRANDED_CHECKS
+from tollgate.coordinator.leadership.stepping_down import TROUBLED_CHECKS
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
 
@@ -221,7 +221,7 @@ def test_a_leader_makes_way_only_if_it_alone_is_cut_off_from_the_origin(gate, pr
 
     away = project.origin.rename(project.origin.with_name("away.git"))
     paused(api, "origin")
-    time.sleep(2 * STRANDED_CHECKS)
+    time.sleep(2 * TROUBLED_CHECKS)
     away.rename(project.origin)
     until(lambda: api.status()["paused"] is None)
     assert api.status()["epoch"] == before["epoch"]

@@ -5,7 +5,7 @@ import socket
 
 from tests.cluster.harness import refusal
 from tests.cluster.test_deployment import deploy  # noqa: F401
-from tollgate.local.socket_owner import is_outside_sandboxes
+from tollgate.local.git_server import is_outside_sandboxes
 
 RUN_PROBE = "[ ! -e probe.sh ] || sh probe.sh || exit;"
 CACHE = "$TOLLGATE_WORKER_DIR/../cache"

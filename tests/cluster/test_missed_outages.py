@@ -7,7 +7,7 @@ import pytest
 
 from tests.cluster.harness import Gate, Project, until
 
-MANUAL = Path(__file__).parents[2] / "docs/jobs.md"
+MANUAL = Path(__file__).parents[2] / "docs/operate/test-selection.md"
 
 
 @pytest.fixture

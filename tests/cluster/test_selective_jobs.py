@@ -305,7 +305,7 @@ def test_a_good_edit_of_a_file_that_main_has_moved_lands_though_another_package_
     assert ending_or_pause(api, good) == "merged"
 
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/reference/known-issues.md")
 
 
 @pytest.mark.parametrize("diff", [OWN, pytest.param(CHANGED, marks=OPEN)], ids=["true base", "origin/main"])

@@ -7,7 +7,7 @@ from tests.cluster.harness import ROOT, TOLLGATE, run, tollgate
 
 
 def test_the_tutorial_merges_fails_and_merges_again(tmp_path):
-    blocks = re.findall(r"(?s)```sh\n(.*?)```", (ROOT / "docs/tutorial.md").read_text())
+    blocks = re.findall(r"(?s)```sh\n(.*?)```", (ROOT / "docs/guide/tutorial.md").read_text())
     script = "".join([f'tollgate() {{ {shlex.join(TOLLGATE)} "$@"; }}\n', *blocks])
     try:
         printed = run(["sh", "-ec", script], cwd=tmp_path).stdout

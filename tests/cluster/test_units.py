@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.harness import ENVIRONMENT, ROOT, Api, tollgate, until
-from tollgate.base.config import load_config
+from tollgate.base.config_file import load_config
 from tollgate.local.ports import reserve_ports
 
 

@@ -27,7 +27,7 @@ from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.leader import Leader
 from tollgate.coordinator.leadership.metrics import Metrics
-from tollgate.coordinator.merging.worker_executor import WorkerExecutor
+from tollgate.coordinator.merging.dispatcher import WorkerExecutor
 from tollgate.coordinator.restore.standing import Foreign
 from tollgate.coordinator.storage.moved_rows import MovedRows
 from tollgate.coordinator.storage.snapshots import load_state

@@ -29,7 +29,7 @@ def forge(monkeypatch):
     forge = SimpleNamespace(
         returns=SimpleNamespace(vet=mock.AsyncMock(return_value=())), follow=mock.Mock(), adopt=mock.Mock()
     )
-    monkeypatch.setattr(returns.Returns, "bridge", property(lambda _: forge, lambda *_: None))
+    monkeypatch.setattr(returns.Returns, "_bridge", property(lambda _: forge, lambda *_: None), raising=False)
     monkeypatch.setattr(returns, "LOOK_SECONDS", 0.02)
     monkeypatch.setattr(returns, "FIRST_RETRY_SECONDS", 0.02)
     return forge

@@ -9,8 +9,8 @@ from tests.stories.story import Story
 from tollgate.coordinator.status.backlog import backlog
 from tollgate.coordinator.status.delays import slow_now
 from tollgate.coordinator.status.forecast import Forecast, Range
-from tollgate.coordinator.status.hold_ups import HoldUps
-from tollgate.core.trend import Period
+from tollgate.coordinator.status.progress import HoldUps
+from tollgate.core.progress.trend import Period
 
 
 def after_rounds(first, approvals_a_round, rounds=4):

@@ -12,7 +12,7 @@ from tests.coordinator.backups import catch_up_from, lead_until_caught_up, resto
 from tests.coordinator.rig import until
 from tests.git.replica import fail_over, snapshot
 from tollgate.base.config import Security
-from tollgate.coordinator.restore import peer_sightings
+from tollgate.coordinator.restore import last_seen
 from tollgate.coordinator.restore.last_seen import LastSeen
 from tollgate.coordinator.restore.recovery import CHANGE_ID_GAP
 from tollgate.coordinator.storage import engine
@@ -64,7 +64,7 @@ async def test_refs_from_the_very_time_of_the_backup_are_known_to_be_old(site, f
     [*itertools.product(["knows better", "knows no more"], [True, False]), ("is down", True)],
 )
 async def test_a_leader_that_was_down_since_the_backup_asks_its_peers(site, monkeypatch, peer, marked):
-    monkeypatch.setattr(peer_sightings, "BRIEF_SECONDS", 60)
+    monkeypatch.setattr(last_seen, "BRIEF_SECONDS", 60)
     change, backup = await one_queued_in_a_backup(site)
     copy, seen, url = snapshot(site.host), LastSeen(site.disk), reserve_url()
     if peer != "knows no more":
@@ -76,15 +76,15 @@ async def test_a_leader_that_was_down_since_the_backup_asks_its_peers(site, monk
     async def answer(request):
         return json_response(seen.read(request.query["gate"]), 503 if peer == "is down" else 200)
 
-    (app := web.Application()).router.add_get(peer_sightings.SIGHTING_PATH, answer)
+    (app := web.Application()).router.add_get(last_seen.HIGH_WATER_PATH, answer)
     if peer == "is down":
-        monkeypatch.setattr(peer_sightings, "START_SECONDS", 0.2)
+        monkeypatch.setattr(last_seen, "START_SECONDS", 0.2)
     async with serve(app, url, Security()), client_session(None) as session:
         # The rig's leader has no session and no peers.
         tokens = mock.Mock(header=lambda _: {})
         monkeypatch.setattr(
-            "tollgate.coordinator.leadership.leader.sightings_at",
-            lambda *given: peer_sightings.sightings_at(session, tokens, [url], *given[-2:]),
+            "tollgate.coordinator.leadership.leader.high_water_marks_at",
+            lambda *given: last_seen.high_water_marks_at(session, tokens, [url], *given[-2:]),
         )
         state = (await lead_until_caught_up(site)).leader.engine.state
     assert state.untraced == (set() if peer == "knows no more" else {change.id})
@@ -99,7 +99,7 @@ async def test_a_silent_peer_costs_a_restore_only_a_confirmation(site, monkeypat
     await site.ask(lambda service: service.withdraw(withdrawn.id))
     await site.ask(lambda service: service.pause("a freeze"))
     silent = mock.AsyncMock(return_value=[None])
-    monkeypatch.setattr("tollgate.coordinator.leadership.leader.sightings_at", silent)
+    monkeypatch.setattr("tollgate.coordinator.leadership.leader.high_water_marks_at", silent)
     assert (await catch_up_from(site, backup)).leader.engine.state.untraced == {queued.id}
     assert (await resume(site, confirm=str(queued.id))).paused == "a freeze"
     await resume(site)
@@ -143,7 +143,9 @@ async def test_a_restore_that_skips_ids_does_not_read_each_of_them(site, monkeyp
     merged = await site.verdict((await site.approve(site.host.change("A"))).id)
     await site.ask(lambda service: service.pause("a freeze"))
     # A coordinator that gives no answer may have seen any id.
-    monkeypatch.setattr("tollgate.coordinator.leadership.leader.sightings_at", AsyncMock(return_value=[None]))
+    monkeypatch.setattr(
+        "tollgate.coordinator.leadership.leader.high_water_marks_at", AsyncMock(return_value=[None])
+    )
     asked, changes = [], Archive.changes
     monkeypatch.setattr(Archive, "changes", lambda self, ids: asked.extend(ids) or changes(self, ids))
     state = (await catch_up_from(site, await take_backup(site))).leader.engine.state

@@ -15,7 +15,7 @@ from tests.coordinator.test_outbox import REFUSE_FENCE
 from tollgate.api.schemas import ApprovalRequest, RetryRequest
 from tollgate.base.config import ChangeClass
 from tollgate.base.errors import ClassFull, Conflict, TollgateError
-from tollgate.coordinator.approvals import places
+from tollgate.coordinator.approvals import class_caps
 from tollgate.core.classes import held_since, turns
 from tollgate.runtime.tokens import Caller
 
@@ -25,7 +25,7 @@ BOT, OTHER_BOT, ANN = (Caller(name, "admin") for name in ("bot", "other-bot", "a
 @pytest.fixture(autouse=True)
 def quick_and_patient(monkeypatch):
     """No position expires, however slow the machine is."""
-    monkeypatch.setattr(places, "GATHER_SECONDS", 0.01)
+    monkeypatch.setattr(class_caps, "GATHER_SECONDS", 0.01)
     monkeypatch.setattr(turns, "GRACE_SECONDS", 300)
 
 
@@ -105,7 +105,7 @@ async def test_of_many_at_once_only_the_cap_gets_in_and_others_are_not_held(site
 async def test_the_cap_does_not_rest_on_the_early_refusal(site):
     await start(site, 2)
     commits = [site.host.change(name) for name in "ABCDE"]
-    with mock.patch.object(places.Places, "_needs_no_place", return_value=True):
+    with mock.patch.object(class_caps.ClassCaps, "_needs_no_place", return_value=True):
         answers = await asyncio.gather(*(approve(site, each) for each in commits))
     assert len([*filter(None, answers)]) == 2
 

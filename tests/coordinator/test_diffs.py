@@ -134,6 +134,27 @@ async def test_a_control_shows_all_that_its_build_does_though_main_has_part_of_i
     assert jobs.diffs[control.id].keys() == jobs.diffs[failed.id].keys() == shown
 
 
+async def test_a_search_for_a_partner_shows_the_changes_file_on_a_main_that_has_the_same_edit(site, jobs):
+    host, edit = site.host, {"a/code": "edited\n"}
+    commit = host.commit(host.main, edit)
+    host.set_main(with_the_edit := host.commit(host.main, edit | {"c/code": "landed\n"}))
+    host.set_main(host.commit(host.main, {"b/code": "its partner\n"}))
+    await site.elect()
+    change = await site.approve(commit)
+
+    def onto(build):
+        probe = jobs.state.candidates[build.candidate].probe
+        return probe and not probe.is_bare and probe.onto
+
+    while True:
+        build = await jobs.last(lambda each: each.state == "running" and each.kind != "main")
+        if onto(build) == with_the_edit:
+            break
+        await jobs.end(build, passes=build.purpose == "partner" and onto(build) != host.main)
+    assert (build.change, build.purpose) == (change.id, "partner")
+    assert jobs.diffs[build.id].keys() == {"a/code"}
+
+
 async def test_a_controls_base_is_there_after_a_sweep(site, jobs, monkeypatch):
     assembler = (await site.elect()).leader._assembler
     control = await jobs.control_of(await site.approve(site.host.commit(site.host.main, {"a/code": "bad\n"})))
@@ -240,39 +261,86 @@ async def test_a_restore_adds_nothing_to_the_diffs_of_the_queue(site, jobs):
     host.set_main(host.commit(host.main, {"c/code": "pushed\n"}))
     await catch_up_from(site, backup)
     await resume(site)
-    assert jobs.diffs[(await jobs.of(change)).id].keys() == {"a/code"}
+    build = await jobs.of(change)
+    assert (jobs.diffs[build.id].keys(), jobs.tickets[build.id].every_file) == ({"a/code"}, False)
 
 
-FORGETS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
-
-
-@pytest.mark.parametrize(
-    "taken",
-    [
-        "after the landing",
-        pytest.param("after the failure", marks=FORGETS),
-        pytest.param("before both", marks=FORGETS),
-    ],
-)
-async def test_a_failed_tree_keeps_its_base_through_a_restore_of_a_backup(site, jobs, taken):
+async def queue_two(site):
     await site.elect()
-    first, second = [
-        await site.approve(site.host.commit(site.host.main, {path: "new\n"})) for path in ("a/test", "b/code")
-    ]
+    commits = [site.host.commit(site.host.main, {path: "new\n"}) for path in ("a/test", "b/code")]
+    return [await site.approve(each) for each in commits]
+
+
+async def build_after_restore(site, jobs, backup, change):
+    before = {*jobs.diffs}
+    await catch_up_from(site, backup)
+    for build in jobs.state.live():
+        if build.id in before:
+            site.current.leader.engine.submit(Gate.build_lost, build.id, "no worker has it", None)
+    return await jobs.last(lambda each: each.change == change.id and each.id not in before)
+
+
+async def lose_a_landing(site, jobs):
+    """Returns the build of the change that is left."""
+    first, second = await queue_two(site)
+    backup = await take_backup(site)
+    await jobs.end(await jobs.of(first), passes=True)
+    await site.verdict(first.id)
+    return await build_after_restore(site, jobs, backup, second)
+
+
+@pytest.mark.parametrize("taken", ["after the landing", "in its push", "after the failure", "before both"])
+async def test_a_restore_gives_a_failed_tree_no_narrower_diff(site, jobs, taken):
+    first, second = await queue_two(site)
     failed = await jobs.of(second)
     if taken == "before both":
         backup = await take_backup(site)
     await jobs.end(failed, passes=False)
     if taken == "after the failure":
         backup = await take_backup(site)
+    push = site.current.trap("before push main", alone=True)
     await jobs.end(await jobs.of(first), passes=True)
+    await until(lambda: push.sprung)
+    if taken == "in its push":
+        backup = await take_backup(site)
+    push.go_on.set()
     await site.verdict(first.id)
     if taken == "after the landing":
         backup = await take_backup(site)
-    before = {*jobs.diffs}
-    await catch_up_from(site, backup)
-    for build in jobs.state.live():
-        if build.id in before:
-            site.current.leader.engine.submit(Gate.build_lost, build.id, "no worker has it", None)
-    again = await jobs.last(lambda each: each.change == second.id and each.id not in before)
-    assert jobs.diffs[again.id].keys() == {"a/test", "b/code"}
+    again = await build_after_restore(site, jobs, backup, second)
+    if taken == "after the landing":
+        assert (jobs.diffs[again.id].keys(), jobs.tickets[again.id].every_file) == (
+            {"a/test", "b/code"},
+            False,
+        )
+    else:
+        assert jobs.tickets[again.id].every_file
+
+
+async def test_a_change_whose_base_is_lost_runs_every_job(site, jobs):
+    by_path = (Job(name=name, command="test", paths=(f"{name}/**",)) for name in "ab")
+    site.config = replace(site.config, jobs=tuple(by_path))
+    assert [*(await lose_a_landing(site, jobs)).shard_numbers] == [0, 1]
+
+
+async def test_its_controls_and_rebuilds_show_every_file_too(site, jobs, quick_appeals):
+    build = await lose_a_landing(site, jobs)
+    jobs.failing = build.change
+    await resume(site)
+    assert (await site.verdict(build.change)).state == "failed"
+    await jobs.last(lambda each: each.purpose == "rebuild")
+    later = [each for each in jobs.state.builds.values() if each.id >= build.id and each.id in jobs.tickets]
+    own = [each for each in later if build.change in (each.change, each.subject)]
+    assert {"queue", "control", "rebuild"} <= {each.purpose for each in own}
+    assert all(jobs.tickets[each.id].every_file for each in own)
+
+
+async def test_a_later_change_selects_its_tests_and_so_does_not_carry_it(site, jobs):
+    build = await lose_a_landing(site, jobs)
+    await resume(site)
+    later = await site.approve(site.host.commit(site.host.main, {"c/code": "new\n"}))
+    await jobs.end(carrier := await jobs.of(later), passes=True)
+    assert not jobs.tickets[carrier.id].every_file
+    assert not jobs.state.can_land(carrier, jobs.state.candidates[build.candidate])
+    await jobs.end(build, passes=True)
+    assert [(await site.verdict(id)).build for id in (build.change, later.id)] == [build.id, carrier.id]

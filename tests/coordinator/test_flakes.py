@@ -13,7 +13,7 @@ from tollgate.base.config import Job
 from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.status.delays import slow_now
-from tollgate.coordinator.status.hold_ups import HoldUps
+from tollgate.coordinator.status.progress import HoldUps
 from tollgate.core.model import Symptom
 from tollgate.lab.sim import replay
 

@@ -9,7 +9,7 @@ from aiohttp.test_utils import TestServer
 
 from tests.coordinator.rig import until
 from tollgate.base.errors import Overloaded
-from tollgate.coordinator.http import forwarding, lane
+from tollgate.coordinator.http import forwarding, limits
 from tollgate.coordinator.http.reply import Reply
 from tollgate.runtime.net import client_session, json_errors, json_response
 from tollgate.runtime.tasks import shared_task
@@ -94,8 +94,8 @@ async def test_an_approval_with_no_turn_is_told_when_to_come_back_and_an_order_p
 
 async def test_a_newcomer_is_refused_at_once_while_the_line_stands(monkeypatch):
     clock = SimpleNamespace(monotonic=lambda: 0)
-    monkeypatch.setattr(lane, "time", clock)
-    narrow, served = lane.Lane(1, 1000, Overloaded), []
+    monkeypatch.setattr(limits, "time", clock)
+    narrow, served = limits.Lane(1, 1000, Overloaded), []
 
     async def enter(name):
         async with narrow.place():

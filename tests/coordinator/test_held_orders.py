@@ -305,7 +305,7 @@ async def test_even_if_only_a_folder_shows_that_it_is_old(site):
     change, backup = await one_queued(site), await take_backup(site)
     copy, takeover = snapshot(site.host), site.current.leader._takeover
     await site.ask(lambda service: service.withdraw(change.id))
-    await until(lambda: takeover._comparison.sighting.last_endings)
+    await until(lambda: takeover._comparison.high_water.last_endings)
     await restore_into(site, backup, marked=False)
     fail_over(site.host, copy)
     await restart_in_an_outage(site, 12)

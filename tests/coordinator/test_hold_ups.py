@@ -7,7 +7,7 @@ from tollgate.coordinator.status.backlog import backlog
 from tollgate.coordinator.status.delays import slow_now
 from tollgate.coordinator.status.describe import describe_change, describe_hold_up
 from tollgate.coordinator.status.forecast import Forecast
-from tollgate.core.stalls import STALLED_AFTER_RUNS, seconds_without_progress
+from tollgate.core.progress.stalls import STALLED_AFTER_RUNS, seconds_without_progress
 
 
 def behind_a_suspect():
@@ -95,7 +95,7 @@ def test_a_proof_whose_results_stop_is_a_stall():
 
 
 def test_so_is_one_that_never_ends(monkeypatch):
-    monkeypatch.setattr("tollgate.core.stalls.LONGEST_PROOF_RUNS", STALLED_AFTER_RUNS)
+    monkeypatch.setattr("tollgate.core.progress.stalls.LONGEST_PROOF_RUNS", STALLED_AFTER_RUNS)
     story = Story("classic", workers=2)
     assert any(story.world.gate.stall(story.world.now) for _ in proving(story))
 

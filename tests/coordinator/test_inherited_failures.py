@@ -4,7 +4,7 @@ import pytest
 
 from tests.coordinator.backups import catch_up_from, take_backup
 from tests.coordinator.rig import until
-from tollgate.core.verdicts.passes_owed import MOST_PASSES
+from tollgate.core.model import MOST_PASSES
 
 
 async def archive(site, id):

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from aiohttp import web
@@ -11,14 +12,17 @@ from tests.coordinator.rig import until
 from tollgate.base.config import Cluster, Config, Job, Repo, Security
 from tollgate.base.errors import Unavailable
 from tollgate.cell.relay import Relay
-from tollgate.coordinator.leadership import connectivity, election, push_trial, standbys
-from tollgate.coordinator.leadership.connectivity import PEERS_LEAD, REACH_PATH, is_fit, make_way
+from tollgate.coordinator.leadership import election, standbys, stepping_down
 from tollgate.coordinator.leadership.election import Election
-from tollgate.coordinator.leadership.making_way import (
-    Stranded,
-)
 from tollgate.coordinator.leadership.standbys import Standbys
-from tollgate.git.mirror.rate_limit import PushRateLimit
+from tollgate.coordinator.leadership.stepping_down import (
+    PEERS_LEAD,
+    REACH_PATH,
+    SteppingDown,
+    is_fit,
+    step_down_if_unfit,
+)
+from tollgate.git.mirror.remote import PushRateLimit
 from tollgate.local.ports import reserve_url
 from tollgate.protocol.version import PROTOCOL, PROTOCOL_HEADER
 from tollgate.runtime.net import client_session, json_response, serve
@@ -33,10 +37,10 @@ NO_CELL = "has no cell that it reaches and that reaches it"
 async def pair(tmp_path, monkeypatch):
     """The leader "a", whose context this is, and stand-ins for the standby "b" and a cell."""
     for module, names in (
-        (connectivity, ("CHECK_SECONDS", "RETRY_SECONDS", "LEAD_SECONDS", "SILENT_LEAD_SECONDS")),
-        (push_trial, ("CHECK_SECONDS", "REST_SECONDS")),
+        (stepping_down, ("CHECK_SECONDS", "RETRY_SECONDS", "LEAD_SECONDS", "SILENT_LEAD_SECONDS")),
+        (stepping_down, ("PUSH_REST_SECONDS",)),
         (standbys, ("CHECK_SECONDS",)),
-        (election, ("LOOK_SECONDS",)),
+        (election, ("HEALTH_SECONDS",)),
     ):
         for name in names:
             monkeypatch.setattr(module, name, 0.001)
@@ -70,7 +74,7 @@ async def pair(tmp_path, monkeypatch):
     def stand_in(url):
         app = web.Application()
         app.router.add_get(REACH_PATH, reach)
-        app.router.add_post(push_trial.TRIAL_PATH, trial)
+        app.router.add_post(stepping_down.PUSH_TRIAL_PATH, trial)
         app.router.add_get("/healthz", health)
         return serve(app, url, Security())
 
@@ -107,33 +111,33 @@ async def test_a_leader_whose_fetches_take_three_times_as_long_as_a_peers_stays(
             await asyncio.sleep(0)
 
     pair.mirror.probe = probe
-    await race(make_way(pair, "a", leader()), until(lambda: pair.asked > 10 * PEERS_LEAD))
+    await race(step_down_if_unfit(pair, "a", leader()), until(lambda: pair.asked > 10 * PEERS_LEAD))
     assert pair.asked > 10 * PEERS_LEAD
 
 
 @pytest.mark.parametrize(("part", "call"), [("mirror", "probe"), ("store", "get")])
 async def test_a_leader_that_gets_no_answer_while_a_peer_gets_many_makes_way(pair, part, call):
     setattr(getattr(pair, part), call, lambda *_: asyncio.Event().wait())
-    with pytest.raises(Stranded, match="b is fit to lead"):
-        await race(make_way(pair, "a", leader()), until(lambda: pair.asked > 2 * PEERS_LEAD))
+    with pytest.raises(SteppingDown, match="b is fit to lead"):
+        await race(step_down_if_unfit(pair, "a", leader()), until(lambda: pair.asked > 2 * PEERS_LEAD))
 
 
 async def test_a_failure_from_before_an_outage_ended_does_not_cost_a_leader_its_place(pair, monkeypatch):
-    monkeypatch.setattr(connectivity, "SILENT_LEAD_SECONDS", 3600)
+    monkeypatch.setattr(stepping_down, "SILENT_LEAD_SECONDS", 3600)
     answers = [Unavailable("timed out")]
 
     async def probe():
         raise answers.pop() if answers else await asyncio.Event().wait()
 
     pair.mirror.probe = probe
-    await race(make_way(pair, "a", leader()), until(lambda: pair.asked > 3 * PEERS_LEAD))
+    await race(step_down_if_unfit(pair, "a", leader()), until(lambda: pair.asked > 3 * PEERS_LEAD))
     assert pair.asked > 3 * PEERS_LEAD and not answers
 
 
 async def test_one_slow_fetch_does_not_cost_a_leader_its_place(pair, monkeypatch):
-    monkeypatch.setattr(connectivity, "SILENT_LEAD_SECONDS", 3600)
+    monkeypatch.setattr(stepping_down, "SILENT_LEAD_SECONDS", 3600)
     pair.mirror.probe = lambda: asyncio.Event().wait()
-    await race(make_way(pair, "a", leader()), until(lambda: pair.asked > 3 * PEERS_LEAD))
+    await race(step_down_if_unfit(pair, "a", leader()), until(lambda: pair.asked > 3 * PEERS_LEAD))
     assert pair.asked > 3 * PEERS_LEAD
 
 
@@ -142,7 +146,17 @@ async def test_a_coordinator_that_may_not_push_is_unfit_to_lead(pair):
         raise Unavailable("this key is read-only")
 
     pair.mirror.require_push_access = refuse
-    assert await connectivity.why_unfit(pair, "a") == "can't push to the origin"
+    assert await stepping_down.why_unfit(pair, "a") == "can't push to the origin"
+
+
+async def test_a_check_of_fitness_that_is_cancelled_at_once_leaves_no_call_unawaited(pair):
+    awaited = AsyncMock()
+    pair.mirror.probe = called = Mock(side_effect=lambda: awaited())
+    check = asyncio.create_task(stepping_down.why_unfit(pair, "a"))
+    await asyncio.sleep(0)
+    check.cancel()
+    await asyncio.wait([check])
+    assert check.cancelled() and called.call_count == awaited.await_count
 
 
 async def test_a_lone_leader_tests_its_access_until_it_may_push_again(pair):
@@ -151,7 +165,7 @@ async def test_a_lone_leader_tests_its_access_until_it_may_push_again(pair):
 
     pair.mirror.push_trouble, pair.mirror.require_push_access = "this key is read-only", allow
     del pair.config.cluster.coordinators["b"]
-    await race(make_way(pair, "a", leader()), until(lambda: not pair.mirror.push_trouble))
+    await race(step_down_if_unfit(pair, "a", leader()), until(lambda: not pair.mirror.push_trouble))
     assert not pair.mirror.push_trouble
 
 
@@ -165,15 +179,15 @@ async def hold_trials(pair, outcomes):
             raise Unavailable("refused")
 
     failing = SimpleNamespace(pushes_fail=True, host_check=SimpleNamespace(check_key=check_key))
-    await race(push_trial.make_way_for_pushes(pair, "a", failing), until(lambda: len(tries) >= 40))
+    await race(stepping_down.step_down_if_pushes_fail(pair, "a", failing), until(lambda: len(tries) >= 40))
     return len(tries)
 
 
 async def test_a_leader_makes_way_for_a_peer_that_the_host_would_let_land(pair):
     pair.mirror.pace = PushRateLimit(60_000)
-    with pytest.raises(Stranded, match="but would from b"):
+    with pytest.raises(SteppingDown, match="but would from b"):
         await hold_trials(pair, [False])
-    assert pair.held_turn == [True] * push_trial.PEERS_PASSES, "the two pushed side by side"
+    assert pair.held_turn == [True] * stepping_down.PEERS_PASSES, "the two pushed side by side"
 
 
 @pytest.mark.parametrize("when", ["before its trial", "in its trial"])
@@ -181,7 +195,7 @@ async def test_a_peer_that_freezes_does_not_keep_the_turn_to_push(pair, when):
     pair.mirror.pace, pair.freezes = PushRateLimit(1), True
     if when == "before its trial":
         pair.awake.clear()
-    asking = push_trial._peer_may_push(pair, pair.config.cluster.coordinators["b"])
+    asking = stepping_down._peer_may_push(pair, pair.config.cluster.coordinators["b"])
     assert not await asyncio.wait_for(asking, 30)
     assert len(pair.held_turn) == (when == "in its trial")
 
@@ -201,12 +215,12 @@ async def test_a_leader_that_no_cell_can_connect_to_makes_way(pair):
     relay = Relay(None, pair.session, pair.tokens, lambda: urls["a"])
     await race(relay.watch_leader(lambda: True, {*urls.values()}, 0.5), until(lambda: relay.out_of_reach))
     pair.cell["out_of_reach"] = relay.out_of_reach
-    assert (relay.problem, await connectivity.why_unfit(pair, "a")) == (
+    assert (relay.problem, await stepping_down.why_unfit(pair, "a")) == (
         "can't connect to the leader",
         NO_CELL,
     )
-    with pytest.raises(Stranded, match=NO_CELL):
-        await make_way(pair, "a", leader())
+    with pytest.raises(SteppingDown, match=NO_CELL):
+        await step_down_if_unfit(pair, "a", leader())
 
 
 async def test_a_leader_that_no_standby_can_connect_to_makes_way(pair):
@@ -219,17 +233,17 @@ async def test_a_leader_that_no_standby_can_connect_to_makes_way(pair):
     await race(watch.run(), until(lambda: watch.none_reaches_leader))
 
     assert watch.notices == ["coordinator b can't connect to the leader"]
-    with pytest.raises(Stranded, match="takes no connections"):
-        await make_way(pair, "a", leader("takes no connections"))
+    with pytest.raises(SteppingDown, match="takes no connections"):
+        await step_down_if_unfit(pair, "a", leader("takes no connections"))
 
 
 async def test_but_not_while_it_is_only_too_busy_to_answer(pair):
     busy = leader("takes no connections", is_swamped=True)
-    staying = asyncio.create_task(make_way(pair, "a", busy))
+    staying = asyncio.create_task(step_down_if_unfit(pair, "a", busy))
     await until(lambda: pair.asked > 3 * PEERS_LEAD or staying.done())
     assert not staying.done()
     busy.load.is_swamped = False
-    with pytest.raises(Stranded, match="takes no connections"):
+    with pytest.raises(SteppingDown, match="takes no connections"):
         await staying
 
 
@@ -238,8 +252,11 @@ async def test_a_busy_leader_that_the_origin_refuses_still_makes_way(pair):
         raise Unavailable("this key is read-only")
 
     pair.mirror.require_push_access = refuse
-    with pytest.raises(Stranded, match="can't push to the origin"):
-        await race(make_way(pair, "a", leader(is_swamped=True)), until(lambda: pair.asked > 100 * PEERS_LEAD))
+    with pytest.raises(SteppingDown, match="can't push to the origin"):
+        await race(
+            step_down_if_unfit(pair, "a", leader(is_swamped=True)),
+            until(lambda: pair.asked > 100 * PEERS_LEAD),
+        )
 
 
 async def test_an_idle_leader_that_renews_no_lease_says_that_the_store_is_gone(pair, monkeypatch):

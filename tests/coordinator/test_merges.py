@@ -16,8 +16,8 @@ from tollgate.base.config import Job
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.merging import assembler
 from tollgate.coordinator.merging.assembler import Assembler
-from tollgate.core import diffs
-from tollgate.core.verdicts import controls
+from tollgate.core.proof import controls
+from tollgate.core.selection import diffs
 from tollgate.git.mirror import maintenance
 from tollgate.packs.publish.publisher import Publisher
 

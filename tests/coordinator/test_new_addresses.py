@@ -9,8 +9,8 @@ import pytest
 from tests.coordinator import rig
 from tests.coordinator.test_cut_off import is_refused, one_queued
 from tollgate.coordinator.leadership import election
-from tollgate.coordinator.leadership.health import CoordinatorHealth
-from tollgate.coordinator.restore.homes import home_of, is_elsewhere
+from tollgate.coordinator.leadership.standbys import CoordinatorHealth
+from tollgate.coordinator.restore.standing import home_of, is_elsewhere
 from tollgate.git.origin.fence import Home
 
 
@@ -52,7 +52,7 @@ async def test_a_copied_lease_makes_no_standby(site, monkeypatch, is_listed, lea
     node.other, node._lease_seconds = mock.Mock(url=live), 0.001
     looks = mock.AsyncMock(side_effect=[CoordinatorHealth("leader")] * leases + [EOFError])
     monkeypatch.setattr(election, "ask_health", looks)
-    monkeypatch.setattr(election, "LOOK_SECONDS", node._lease_seconds)
+    monkeypatch.setattr(election, "HEALTH_SECONDS", node._lease_seconds)
     with pytest.raises(EOFError):
         await node._watch_leader()
     assert node._has_seen_leader == counts

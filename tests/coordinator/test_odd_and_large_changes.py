@@ -8,7 +8,7 @@ import pytest
 from tests.coordinator.rig import until
 from tests.coordinator.test_admission import at_once, request
 from tollgate.base.errors import TollgateError
-from tollgate.git.mirror import path_check, surveyor
+from tollgate.git.mirror import surveyor
 from tollgate.git.mirror.remote import Remote
 
 
@@ -76,7 +76,7 @@ async def test_a_bad_name_that_a_later_commit_removes_is_no_obstacle(site):
 
 
 async def test_a_few_trees_that_stand_for_a_billion_files_are_refused(site, monkeypatch):
-    monkeypatch.setattr(path_check, "MOST_CHANGED", 50_000)
+    monkeypatch.setattr(surveyor, "MOST_CHANGED", 50_000)
     await site.elect()
     host, entry = site.host, f"100644 blob {site.host.git('rev-parse', 'main:README')}"
     for _ in range(9):

@@ -11,8 +11,8 @@ import pytest
 from tests.coordinator.rig import PATIENCE_SECONDS, loop_runs_dry, until
 from tollgate.base.config import Cluster, Config, Job, Repo
 from tollgate.coordinator import main
-from tollgate.coordinator.leadership import overload
-from tollgate.coordinator.leadership.overload import HELPED_UNTIL, LeaseHelper, LoopLoad
+from tollgate.coordinator.leadership import lease
+from tollgate.coordinator.leadership.lease import HELPED_UNTIL, LeaseHelper, LoopLoad
 from tollgate.store.interface import Term
 
 LEASE, TERM = 0.2, Term(1, "a", "unused")
@@ -34,7 +34,7 @@ async def helper(monkeypatch):
             await super()._look(store)
             helper.looks += 1
 
-    monkeypatch.setattr(overload, "open_store", open_store)
+    monkeypatch.setattr(lease, "open_store", open_store)
     cluster = Cluster(
         coordinators={"a": "http://localhost:1", "b": "http://localhost:2"}, lease_seconds=LEASE
     )
@@ -91,7 +91,7 @@ async def test_what_an_ended_term_leaves_is_freed(monkeypatch):
 
 
 async def test_a_loop_that_works_without_rest_is_swamped(monkeypatch):
-    monkeypatch.setattr(overload, "BUSY_SECONDS", 0.05)
+    monkeypatch.setattr(lease, "BUSY_SECONDS", 0.05)
     load = LoopLoad()
     watching = asyncio.create_task(load.run())
     await asyncio.sleep(0)

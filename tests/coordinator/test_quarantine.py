@@ -17,7 +17,7 @@ from tollgate.coordinator.webhooks import slack
 from tollgate.core.policy import Idle
 from tollgate.core.quarantine.model import Withheld
 from tollgate.core.quarantine.own_files import OwnFiles
-from tollgate.git.mirror.path_check import MOST_PATHS
+from tollgate.git.mirror.surveyor import MOST_PATHS
 from tollgate.policy.registry import POLICIES
 from tollgate.runtime.tokens import Caller
 

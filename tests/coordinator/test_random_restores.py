@@ -15,8 +15,8 @@ from tests.coordinator.backups import (
 from tests.coordinator.rig import Trap, until
 from tests.git.rig import FENCE
 from tollgate.base.errors import Conflict
+from tollgate.core.explain.id_lists import listed
 from tollgate.core.gate import Gate
-from tollgate.core.id_lists import listed
 
 STEPS = 30
 INTERRUPTIONS = (

@@ -10,10 +10,10 @@ from aiohttp.test_utils import make_mocked_request
 
 from tests.coordinator.rig import loop_runs_dry
 from tollgate.base.errors import NotFound, Unavailable
-from tollgate.coordinator.http import read_budget
-from tollgate.coordinator.http.read_budget import LONGEST_WAIT_SECONDS, Budget, lane_for_reads
+from tollgate.coordinator.http import limits
+from tollgate.coordinator.http.limits import LONGEST_WAIT_SECONDS, Budget, lane_for_reads
 from tollgate.coordinator.http.reply import Reply
-from tollgate.runtime.shared_reads import SharedReads
+from tollgate.runtime.tasks import SharedReads
 
 
 class Source:
@@ -103,8 +103,8 @@ def clock(monkeypatch):
         await asyncio.sleep(0)
         clock.now += seconds
 
-    monkeypatch.setattr(read_budget, "time", clock)
-    monkeypatch.setattr(read_budget, "asyncio", SimpleNamespace(Lock=asyncio.Lock, sleep=sleep))
+    monkeypatch.setattr(limits, "time", clock)
+    monkeypatch.setattr(limits, "asyncio", SimpleNamespace(Lock=asyncio.Lock, sleep=sleep))
     return clock
 
 
@@ -132,7 +132,7 @@ async def test_readers_who_would_wait_too_long_are_refused(clock):
 
 
 async def test_a_reader_who_gets_no_place_in_time_is_refused_and_takes_none(monkeypatch):
-    monkeypatch.setattr(read_budget, "LONGEST_WAIT_SECONDS", 0.01)
+    monkeypatch.setattr(limits, "LONGEST_WAIT_SECONDS", 0.01)
     lane = lane_for_reads(2)
     for _ in range(2):
         async with lane.place(), lane.place():

@@ -1,4 +1,4 @@
-from tollgate.coordinator.http.refusal_pace import LONGEST_SECONDS, RefusalPace
+from tollgate.coordinator.http.limits import LONGEST_SECONDS, RefusalPace
 
 
 def test_only_a_floods_own_refusals_are_held_and_never_past_its_turn():

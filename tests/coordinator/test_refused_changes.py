@@ -6,7 +6,7 @@ from tests.coordinator.backups import catch_up_from, endings_on_origin, take_bac
 from tests.coordinator.rig import Trap, lost_reply, until
 from tests.coordinator.test_landing import until_paused
 from tollgate.coordinator.landing import host_trials
-from tollgate.core import pauses
+from tollgate.core.pausing import pauses
 
 HAS_A_KEY = "git ls-tree -r --name-only $new | grep -q key"
 

@@ -7,7 +7,7 @@ import pytest
 from tests.coordinator.backups import catch_up_from, lead_until_caught_up, take_backup
 from tests.git.rig import PINS
 from tollgate.core.model import Change
-from tollgate.core.trend import LONGEST_PERIOD_SECONDS, Trend
+from tollgate.core.progress.trend import LONGEST_PERIOD_SECONDS, Trend
 
 
 @pytest.mark.parametrize("pin", ["as it was made", "made again"])

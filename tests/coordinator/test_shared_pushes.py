@@ -35,7 +35,8 @@ async def all_decided(site):
     def is_decided(id):
         own = (state.candidates[each] for each in state.changes[id].candidates[-1:])
         return any(
-            state.passed(each) or rules.verdict(state, each, rules.Bar(4, may_be_early=True)) for each in own
+            state.passed(each) or rules.verdict(state, each, rules.VerdictContext(4, may_be_early=True))
+            for each in own
         )
 
     await until(lambda: not state.live_builds and all(map(is_decided, ENDINGS)))

@@ -16,7 +16,7 @@ from tollgate.coordinator.storage.snapshots import Loader, load_state
 from tollgate.coordinator.storage.write_times import WriteTimes
 from tollgate.core.records import Paused, encode_record
 from tollgate.core.requests import Requests
-from tollgate.store import fenced, stride
+from tollgate.store import backend, fenced
 from tollgate.store.backend import PIECE_BYTES
 from tollgate.store.interface import StoreUnavailable
 
@@ -110,7 +110,7 @@ async def test_a_burst_of_records_goes_in_small_appends_unless_they_are_quick(
     site, monkeypatch, quick_seconds, grows
 ):
     """The lease is renewed behind each."""
-    monkeypatch.setattr(stride, "QUICK_WRITE_SECONDS", quick_seconds)
+    monkeypatch.setattr(backend, "QUICK_WRITE_SECONDS", quick_seconds)
     engine, sizes = (await site.elect()).leader.engine, []
     lossy(monkeypatch, site.store, "append", lambda *facts: sizes.append(sum(map(len, facts[-1]))))
     for number in range(40):

@@ -9,7 +9,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from tollgate.base.config import Webhook
-from tollgate.coordinator.webhooks.receiver import Receiver
+from tollgate.coordinator.webhooks.sender import Receiver
 from tollgate.runtime.tokens import WEBHOOK_SECRET, Tokens
 
 

@@ -26,7 +26,7 @@ from tollgate.base.config import Webhook
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.restore import recovery
 from tollgate.coordinator.storage.identity import Identity
-from tollgate.coordinator.webhooks import receiver as receivers
+from tollgate.coordinator.webhooks import sender
 from tollgate.coordinator.webhooks.news import News
 from tollgate.core.model import Pause
 from tollgate.core.records import PauseChanged
@@ -71,7 +71,7 @@ async def hook(site, monkeypatch):
         return own
 
     made = []
-    monkeypatch.setattr(receivers, "LONGEST_RETRY_SECONDS", 0.05)
+    monkeypatch.setattr(sender, "LONGEST_RETRY_SECONDS", 0.05)
     (app := web.Application()).router.add_post("/secret/{number}", take)
     async with TestServer(app) as server:
         yield add

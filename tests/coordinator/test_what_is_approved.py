@@ -14,6 +14,7 @@ from tollgate.coordinator.service.commands import THE_GATE
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.model import Change
 from tollgate.core.requests import Requests
+from tollgate.forge.interface import VettedApproval
 from tollgate.git.mirror import lost as lost_history
 
 
@@ -460,8 +461,8 @@ async def test_named_needs_hold_whatever_has_become_of_them(held):
     await withdraw(held, gone)
     await drain(held)
     requests = [ApprovalRequest(commit=held.host.change(name), key=name) for name in "BC"]
-    await submit(requests[0], "", None, needs=[gone.id])
-    await submit(requests[1], "", None, needs=[1])
+    await submit(VettedApproval(requests[0], "", needs=[gone.id]))
+    await submit(VettedApproval(requests[1], "", needs=[1]))
     assert await drain(held) == ["C"]
 
 

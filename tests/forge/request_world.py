@@ -14,10 +14,10 @@ from msgspec.structs import replace
 
 from tests.forge.stack_world import Rows
 from tollgate.api.schemas import ApprovalRequest, ChangePage, ChangeView, Story
-from tollgate.base.config import parse_config
+from tollgate.base.config_file import parse_config
 from tollgate.forge import webhooks
 from tollgate.forge.bridge import Bridge
-from tollgate.forge.clock import ForgeClock
+from tollgate.forge.connection import ForgeClock
 from tollgate.forge.interface import (
     CommitStatus,
     Event,
@@ -152,8 +152,8 @@ class Queue:
     def amend(self, id, **details):
         self.all[id - 1] = replace(self.all[id - 1], **details)
 
-    async def approve_pull_request(self, request, by, pull, needs, within, asked_at):
-        return self.add(request, pull.number, approved_by=by, asked_at=asked_at)
+    async def approve_pull_request(self, vetted, pull):
+        return self.add(vetted.request, pull.number, approved_by=vetted.by, asked_at=vetted.asked_at)
 
     def pulls_due(self):
         return []
@@ -227,7 +227,7 @@ class World:
         for _ in range(2):
             writes = self.writes
             await bridge._webhooks.catch_up()
-            await bridge._claims.catch_up()
+            await bridge._ownership.catch_up()
             await bridge._ticker.read_queue()
             for number in [*self.proposals] * 2:
                 await bridge._reconciler.reconcile(number)
@@ -270,7 +270,7 @@ class World:
 
     def approve_by_token(self, proposal, *, is_admin=False):
         request = ApprovalRequest(commit=proposal.head, key=str(next(self.ids)))
-        pull = None if is_admin else self.runner.run(self._bridge._entry.vet(proposal.head)).pull.number
+        pull = None if is_admin else self.runner.run(self._bridge._entry.vet(proposal.head))[0].number
         change = self.queue.add(request, pull, asked_at=self.now)
         self.tick()
         return change

@@ -12,12 +12,12 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from tollgate.base.config import ForgeSettings
-from tollgate.forge.claims import Claims
-from tollgate.forge.clock import ForgeClock
+from tollgate.forge.connection import ForgeClock
 from tollgate.forge.eligibility import Eligibility
 from tollgate.forge.entry import Entry
 from tollgate.forge.interface import Event, ForgeError, History, Judged, Listing, Pull, Push, Ruling, Setup
 from tollgate.forge.memory import Memory
+from tollgate.forge.ownership import Ownership
 from tollgate.forge.request_log import RequestLog
 from tollgate.forge.stack_reader import StackReader
 from tollgate.forge.terms import Terms
@@ -132,13 +132,13 @@ class World:
     def start(self):
         """A new leader, which knows only what is stored."""
         memory, no_rewinds = Memory(self.rows, "forge"), SimpleNamespace(obstacle=_nothing)
-        self.claims = claims = Claims(self, self, memory, SYNC_SECONDS, list)
-        self.spells = claims.spells
+        self.ownership = ownership = Ownership(self, self, memory, SYNC_SECONDS, list)
+        self.outages = ownership.outages
         settings = ForgeSettings(url="http://127.0.0.1", repo="a/b", label="go")
         self.terms = Terms("forge", settings, "main", self.clock)
         self.requests = RequestLog(self, self.terms, memory)
-        self.stacks = StackReader(self, self, self, claims, self, "main")
-        self._entry = Entry(self, self, None, self, claims, self.stacks, no_rewinds, _nothing)
+        self.stacks = StackReader(self, self, self, ownership, self, "main")
+        self._entry = Entry(self, self, None, self, ownership, self.stacks, no_rewinds, _nothing)
         self.is_up = True
         self.tick()
 
@@ -169,7 +169,7 @@ class World:
         self.now += 5
         if self.is_up:
             with contextlib.suppress(ForgeError):
-                self.run(self.claims.catch_up())
+                self.run(self.ownership.catch_up())
         self.now += 5
 
     def commit(self, *parents):
@@ -256,7 +256,7 @@ class World:
         return Ruling(pending="a check runs" * (number in self.pending)) if is_asked_for else None
 
     async def last_stop(self, merged):
-        return await Eligibility(self, self.terms, self.requests, self, self.claims).last_stop(merged)
+        return await Eligibility(self, self.terms, self.requests, self, self.ownership).last_stop(merged)
 
     # As git.
 

@@ -23,7 +23,7 @@ MAKEFILE = f"test test-uncached:\n\t@printf $@ >$$HOME/made\n\t@{sys.executable}
 
 
 def example(language, mark):
-    blocks = re.findall(f"(?s)```{language}\n(.*?)```", (ROOT / "docs/existing-ci.md").read_text())
+    blocks = re.findall(f"(?s)```{language}\n(.*?)```", (ROOT / "docs/operate/existing-ci.md").read_text())
     return next(each for each in blocks if mark in each)
 
 

@@ -13,7 +13,8 @@ from tests.coordinator.rig import until
 from tests.forge.gitea_actions import LABEL, Runner, press_rerun
 from tests.forge.gitea_server import running_gitea
 from tests.forge.github import model
-from tollgate.base.config import Security, parse_config
+from tollgate.base.config import Security
+from tollgate.base.config_file import parse_config
 from tollgate.forge.gitea.api import GiteaApi
 from tollgate.forge.interface import ForgeError, ForgeRefused
 from tollgate.forge.registry import checks_on, open_forge

@@ -15,9 +15,9 @@ from tests.forge.github import model
 from tests.forge.test_ci_checks import BRANCH, push_workflow, read, watch
 from tollgate.base.config import Ci, Security
 from tollgate.ci.one_run import AFTER_A_PASS
-from tollgate.ci.trial_reports import TrialReports
+from tollgate.ci.trial import TrialReports
 from tollgate.forge.ci_reports import NO_START
-from tollgate.forge.gitea import ci_source, run_ids
+from tollgate.forge.gitea import action_runs, ci_source
 from tollgate.forge.gitea.action_runs import UNTOLD
 from tollgate.forge.github.ci_source import GitHubSource
 from tollgate.forge.interface import ForgeError
@@ -101,7 +101,7 @@ UNWORKED = "${{ matrix.os || 'a' }}"
 async def test_a_matrix_that_excludes_a_leg_passes_with_no_webhook(
     gitea_team, follow, monkeypatch, name, most_asks
 ):
-    monkeypatch.setattr(run_ids, "MOST_ASKS", most_asks)
+    monkeypatch.setattr(action_runs, "MOST_ASKS", most_asks)
     runner, matrix = Runner(gitea_team), {"os": ["a", "b"], "exclude": [{"os": "b"}]}
     checks = await follow(gitea_team, "CI / a (push)", account="gitea-actions")
     gitea_team.lose_webhooks()
@@ -118,7 +118,7 @@ async def test_a_build_waits_while_the_search_counts_past_other_repositories_run
     runner.end(runner.take(1)["test"], "success")
     ids = checks._source._runs._ids
     # It starts so far below the run's id, and no id on the way is one of this repository's.
-    ids.note(1, -2 * run_ids.MOST_ASKS)
+    ids.note(1, -2 * action_runs.MOST_ASKS)
     readings = [*await checks.read(commit)]
     while readings[-1].is_awaited:
         readings += await checks.read(commit)
@@ -137,7 +137,7 @@ async def test_a_build_waits_while_the_search_counts_past_other_repositories_run
 async def test_one_of_two_legs_of_a_name_passes_nothing_with_no_webhook(
     gitea_team, follow, monkeypatch, matrix
 ):
-    monkeypatch.setattr(run_ids, "MOST_ASKS", 0)
+    monkeypatch.setattr(action_runs, "MOST_ASKS", 0)
     runner, name = Runner(gitea_team), f"CI / on {'3.1' if '3.1' in matrix else 'a'} (push)"
     checks = await follow(gitea_team, name, account="gitea-actions")
     gitea_team.lose_webhooks()
@@ -146,13 +146,13 @@ async def test_one_of_two_legs_of_a_name_passes_nothing_with_no_webhook(
     commit = gitea_team.project.branch(BRANCH, {".gitea/workflows/ci.yml": text})
     runner.end(runner.take(1)["test"], "success")
     assert [each.doubt for each in await checks.read(commit)] == [UNTOLD]
-    monkeypatch.setattr(run_ids, "MOST_ASKS", 1000)
+    monkeypatch.setattr(action_runs, "MOST_ASKS", 1000)
     assert await read(checks, commit) == {name: "running"}
 
 
 async def test_the_search_for_a_runs_id_leaps_and_goes_on_where_it_stopped():
     numbers = {150 + 2 * number: number for number in range(1, 50_000)}
-    ids = run_ids.RunIds(AsyncMock(side_effect=numbers.get))
+    ids = action_runs.RunIds(AsyncMock(side_effect=numbers.get))
     assert [await ids.find(each) for each in (1, 1, 40_000)] == [None, 152, 80_150]
     del numbers[80_152]
     assert [await ids.find(each) for each in (40_001, 40_002)] == [None, 80_154]

@@ -4,19 +4,19 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tollgate.forge import blind_spells, claims
-from tollgate.forge.blind_spells import Spell
+from tollgate.forge import outage_windows, ownership
+from tollgate.forge.outage_windows import OutageWindow
 
 ASKED = "while the gate could not see"
 OUTAGES = ["down", "out_of_reach", "stalled"]
 
 
-def claim(world, commit):
-    return world.run(world.claims.of([commit]))[commit]
+def owners(world, commit):
+    return world.run(world.ownership.of([commit]))[commit]
 
 
 def changed_at(world, pull):
-    return world.run(world.spells.changed_at([pull.number]))
+    return world.run(world.outages.changed_at([pull.number]))
 
 
 def lose_a_head(world, outage="down"):
@@ -30,19 +30,19 @@ def lose_a_head(world, outage="down"):
 def test_a_head_that_only_a_review_names_is_learnt(world):
     pull = world.open()
     pull.refuse(refused := world.commit())
-    assert claim(world, refused).heads == {pull.number}
+    assert owners(world, refused).heads == {pull.number}
 
 
 def test_a_head_from_a_webhook_is_held_but_not_as_the_first(world):
-    world.run(world.claims.note_heads({2: (head := world.commit())}))
+    world.run(world.ownership.note_heads({2: (head := world.commit())}))
     world.open_at(head)
-    assert (claim(world, head).holders, claim(world, head).first) == ({1, 2}, 1)
+    assert (owners(world, head).holders, owners(world, head).first) == ({1, 2}, 1)
 
 
 def test_git_tells_what_one_that_cannot_be_read_holds(world):
     with world.down():
         world.open(beneath := world.commit()).fault = "history"
-    assert claim(world, beneath).holders == {1}
+    assert owners(world, beneath).holders == {1}
 
 
 @pytest.mark.parametrize("outage", OUTAGES)
@@ -215,10 +215,10 @@ def test_a_gap_that_release_0_4_stored_is_asked_about(world):
 
 
 def test_the_oldest_spells_are_joined_and_never_forgotten(world, monkeypatch):
-    monkeypatch.setattr(blind_spells, "MOST_KEPT", 2)
+    monkeypatch.setattr(outage_windows, "MOST_KEPT", 2)
     for since in (10, 30, 30, 50):
-        world.run(world.spells.add(Spell(since, since + 5)))
-    assert world.run(world.spells.all()) == (Spell(10, 35), Spell(50, 55))
+        world.run(world.outages.add(OutageWindow(since, since + 5)))
+    assert world.run(world.outages.all()) == (OutageWindow(10, 35), OutageWindow(50, 55))
 
 
 @pytest.mark.parametrize("outage", OUTAGES)
@@ -268,18 +268,18 @@ def test_only_a_webhook_from_before_an_outage_excuses_a_change(world, outage):
     early, late, later = pulls = [world.open() for _ in range(3)]
     for pull in (early, late):
         pull.date = world.now
-        world.run(world.claims.note_webhook(pull.number))
+        world.run(world.ownership.note_webhook(pull.number))
     world.now += 1
     with getattr(world, outage)():
         late.say_and_delete()
         later.say_and_delete()
         if outage != "down":
-            world.run(world.claims.note_webhook(later.number))
+            world.run(world.ownership.note_webhook(later.number))
     assert [bool(changed_at(world, each)) for each in pulls] == [False, True, True]
 
 
 def read_comments(world, pull, comments):
-    world.run(world.claims.note_comments(replace(pull.pull, comments=comments)))
+    world.run(world.ownership.note_comments(replace(pull.pull, comments=comments)))
     return changed_at(world, pull)
 
 
@@ -291,8 +291,8 @@ def test_an_unseen_edit_counts_from_its_own_time_and_a_deletion_from_the_end_of_
         edited_at = world.now
     ended_by = world.now
     world.tick()
-    world.run(world.claims.note_webhook(deleted.number, {2: 6}))
-    world.run(world.claims.note_webhook(heard.number, {1: 0, 2: 7}))
+    world.run(world.ownership.note_webhook(deleted.number, {2: 6}))
+    world.run(world.ownership.note_webhook(heard.number, {1: 0, 2: 7}))
     assert read_comments(world, edited, {1: 5, 2: edited_at}) == edited_at
     assert edited_at < read_comments(world, deleted, {1: 5}) < ended_by
     assert read_comments(world, same, {1: 5, 2: 6}) == 0
@@ -304,7 +304,7 @@ def test_an_unseen_edit_counts_from_its_own_time_and_a_deletion_from_the_end_of_
 
 def test_an_edit_that_a_webhook_told_of_before_the_outage_is_no_unseen_change(world):
     read_comments(world, pull := world.open(), {1: 5, 2: 6})
-    world.run(world.claims.note_webhook(pull.number, {1: 0, 2: 7}))
+    world.run(world.ownership.note_webhook(pull.number, {1: 0, 2: 7}))
     world.start()
     assert read_comments(world, pull, {2: 7}) == 0
 
@@ -327,7 +327,7 @@ def test_a_lost_head_is_doubted_though_it_is_dated_after_the_outage(world):
 def test_a_new_gate_stops_the_refused_head_of_a_pull_request_that_was_closed_long_ago(
     world, monkeypatch, learnt, obstacle
 ):
-    monkeypatch.setattr(claims, "FIRST_LEARNT", learnt)
+    monkeypatch.setattr(ownership, "FIRST_LEARNT", learnt)
     (bottom := world.open()).refuse()
     bottom.close()
     world.open()
@@ -339,7 +339,7 @@ def test_a_new_gate_stops_the_refused_head_of_a_pull_request_that_was_closed_lon
 
 
 def test_so_does_a_gate_whose_first_list_an_earlier_release_made(world, monkeypatch):
-    monkeypatch.setattr(claims, "FIRST_LEARNT", 1)
+    monkeypatch.setattr(ownership, "FIRST_LEARNT", 1)
     (bottom := world.open()).refuse()
     bottom.close()
     world.open()
@@ -357,7 +357,7 @@ def test_so_does_a_gate_whose_first_list_an_earlier_release_made(world, monkeypa
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_without_webhooks_a_date_that_nothing_explains_outdates_the_request(world, has_webhooks, is_deleted):
     (pull := world.open()).ask()
-    world.run(world.claims.note_webhook(pull.number * has_webhooks))
+    world.run(world.ownership.note_webhook(pull.number * has_webhooks))
     pull.pull = replace(pull.pull, last_entry_at=pull.asked_at if is_deleted else world.now)
     pull.say_and_delete() if is_deleted else pull.say("Thanks")
     assert (changed_at(world, pull) > pull.asked_at) == (is_deleted and not has_webhooks)

@@ -10,8 +10,9 @@ from yarl import URL
 from tests.cluster.harness import Gate, tollgate, until
 from tests.forge.gitea_team import GiteaTeam
 from tests.forge.team import seconds_pass
-from tollgate.base.config import Gitea, Security, parse_config
-from tollgate.forge.gitea import activity, rights, timeline, wire
+from tollgate.base.config import Gitea, Security
+from tollgate.base.config_file import parse_config
+from tollgate.forge.gitea import news, rights, timeline, wire
 from tollgate.forge.gitea.api import GiteaApi
 from tollgate.forge.interface import ForgeError, Setup
 from tollgate.forge.registry import open_forge
@@ -407,7 +408,7 @@ async def test_one_404_does_not_hide_a_forks_pushes(gitea_team, api, monkeypatch
         await confirm(*arguments)
 
     monkeypatch.setattr(GiteaApi, "confirm", end_the_outage_first)
-    assert await activity.pushes_by_ref(api, fork, 0)
+    assert await news.pushes_by_ref(api, fork, 0)
 
 
 async def test_such_an_outage_hides_no_dependency(gitea_team, tmp_path, monkeypatch):

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.cluster.harness import until
-from tollgate.forge.gitea.globs import names_branch
+from tollgate.forge.gitea.rules import names_branch
 
 pytestmark = pytest.mark.parametrize("connected", ["gitea"], indirect=True)
 DATES = {"far": "1700000000000 +0000", "zone": "1700000000 +2400"}

@@ -481,7 +481,7 @@ def test_a_top_keeps_its_place_and_is_asked_if_its_squashed_bottom_changes_unsee
     top = world.open(world.commit((bottom := world.open()).head))
     bottom.act("close", changes={"state": "merged", "merged_by": "owner"})
     top.review()
-    world.runner.run(world._bridge._claims.spells.note_changes({bottom.number: world.now}))
+    world.runner.run(world._bridge._ownership.outages.note_changes({bottom.number: world.now}))
     world.tick()
     for _ in range(2):
         assert not world.may_land(top.changes[0])

@@ -2,11 +2,10 @@ from types import SimpleNamespace
 
 from tollgate.api.schemas import ChangePage
 from tollgate.base.config import ForgeSettings
-from tollgate.forge.clock import ForgeClock
+from tollgate.forge.connection import ForgeClock
 from tollgate.forge.messages import Messages
-from tollgate.forge.terms import Terms
+from tollgate.forge.terms import Terms, Watched
 from tollgate.forge.ticker import Ticker
-from tollgate.forge.watched import Watched
 
 
 class Queue:

@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Iterator, Mapping
 from pathlib import Path
 
 from tollgate.base.config import Repo
-from tollgate.coordinator.leadership.modes import mode_of
+from tollgate.coordinator.leadership.context import mode_of
 from tollgate.core.model import Approval
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.mirror.mirror import Main, Mirror

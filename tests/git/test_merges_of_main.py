@@ -6,9 +6,9 @@ import subprocess
 import pytest
 
 from tests.git.rig import LINES, Host, Leader, run_git
+from tollgate.audit.merge_checks import SquashedWork
 from tollgate.audit.origin import Origin
 from tollgate.audit.shell import Git
-from tollgate.audit.squashed_work import SquashedWork
 from tollgate.git.merge.undone import UndoneWork
 
 Files = dict[str, str | None]

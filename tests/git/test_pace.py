@@ -7,8 +7,8 @@ from unittest.mock import AsyncMock
 import pytest
 
 from tollgate.base.errors import Unavailable
-from tollgate.coordinator.leadership.push_trial import try_as_standby
-from tollgate.git.mirror.rate_limit import PushRateLimit
+from tollgate.coordinator.leadership.stepping_down import try_as_standby
+from tollgate.git.mirror.remote import PushRateLimit
 from tollgate.runtime.tasks import race
 
 
@@ -117,7 +117,7 @@ async def test_a_push_keeps_its_distance_from_one_that_was_slow_to_reach_the_hos
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells a leader of that push")
 async def test_a_push_keeps_its_distance_from_one_that_a_frozen_leader_had_begun(monkeypatch):
     clock = SimpleNamespace(now=0.0)
-    monkeypatch.setattr("tollgate.git.mirror.rate_limit.time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr("tollgate.git.mirror.remote.time", SimpleNamespace(monotonic=lambda: clock.now))
     old, new = PushRateLimit(pushes_per_minute=1), PushRateLimit(pushes_per_minute=1)
     await old.spend()
     new.note_other_pusher()

@@ -6,7 +6,7 @@ import pytest
 
 from tests.git.keys import REQUIRE_SIGNATURES, new_key, trust
 from tests.git.rig import approval
-from tollgate.base.config import load_config
+from tollgate.base.config_file import load_config
 from tollgate.base.errors import TollgateError
 from tollgate.git.origin.push import PushRefused
 from tollgate.git.signing import Signer

@@ -9,7 +9,7 @@ from collections import Counter
 
 import pytest
 
-from tollgate.audit.job_paths import pathspecs_of
+from tollgate.audit.job_checks import pathspecs_of
 from tollgate.base.config import Job
 from tollgate.base.globs import mistake_in
 from tollgate.git.touched import Touched

@@ -12,8 +12,7 @@ from yarl import URL
 
 from tests.pool.rig import until
 from tollgate.base.config import Ci, Config, Gitea, OtherGate, Repo, Security
-from tollgate.installation.doors import Doors
-from tollgate.installation.front import Front
+from tollgate.installation.front import Front, GateConnections
 from tollgate.installation.keeper import RunFolder
 from tollgate.local.ports import reserve_url
 from tollgate.runtime.net import client_session, has_hung_up, serve, serve_locally
@@ -48,8 +47,8 @@ async def site(tmp_path):
 
             (app := web.Application()).router.add_route("*", "/{tail:.*}", answer)
             await stack.enter_async_context(serve_locally(app, run.socket(gate)))
-        doors = await stack.enter_async_context(contextlib.aclosing(Doors(run.socket)))
-        front = Front(doors, Tokens(tmp_path), {each.gate: each for each in CONFIG.every_gate})
+        connections = await stack.enter_async_context(contextlib.aclosing(GateConnections(run.socket)))
+        front = Front(connections, Tokens(tmp_path), {each.gate: each for each in CONFIG.every_gate})
         await stack.enter_async_context(serve(front.app, site.url, Security(), ends_with_caller=True))
         session = await stack.enter_async_context(client_session())
 

@@ -6,9 +6,9 @@ import os
 import pytest
 
 from tests.coordinator.rig import loop_runs_dry
-from tollgate.runtime import idleness, places
+from tollgate.runtime import idleness, start_slots
 from tollgate.runtime.idleness import Idleness, rest, stir, stretched
-from tollgate.runtime.places import Places
+from tollgate.runtime.start_slots import StartSlots
 
 HOUR = 3600
 
@@ -51,13 +51,13 @@ async def test_news_ends_every_long_rest_and_counts_as_no_time():
 
 async def test_only_so_many_gates_have_a_place_and_none_keeps_it_for_ever(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
-    first, second, third, fourth = gates = [Places(tmp_path) for _ in range(4)]
-    monkeypatch.setattr(places, "HOLD_SECONDS", HOUR)
+    first, second, third, fourth = gates = [StartSlots(tmp_path) for _ in range(4)]
+    monkeypatch.setattr(start_slots, "HOLD_SECONDS", HOUR)
     assert [each.try_to_enter() for each in gates] == [True, True, False, False]
     first.leave()
-    monkeypatch.setattr(places, "HOLD_SECONDS", 0)
+    monkeypatch.setattr(start_slots, "HOLD_SECONDS", 0)
     assert third.try_to_enter()
-    monkeypatch.setattr(places, "HOLD_SECONDS", HOUR)
+    monkeypatch.setattr(start_slots, "HOLD_SECONDS", HOUR)
     assert not first.try_to_enter()
     await fourth.enter()
     for each in (second, fourth):
@@ -66,10 +66,10 @@ async def test_only_so_many_gates_have_a_place_and_none_keeps_it_for_ever(tmp_pa
 
 async def test_neither_frozen_holders_nor_a_lost_folder_keep_a_gate_out(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0})
-    *frozen, last = (Places(tmp_path) for _ in range(3))
+    *frozen, last = (StartSlots(tmp_path) for _ in range(3))
     assert all(each.try_to_enter() for each in frozen) and not last.try_to_enter()
     for file in tmp_path.glob("place-*"):
         os.utime(file, (0, 0))
-    assert last.try_to_enter() and Places(tmp_path / "gone").try_to_enter()
+    assert last.try_to_enter() and StartSlots(tmp_path / "gone").try_to_enter()
     for each in frozen:
         each.leave()

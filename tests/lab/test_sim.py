@@ -36,6 +36,12 @@ def test_main_is_tested_when_the_build_that_would_have_cleared_it_is_cancelled()
     assert Simulation(workload, sim_config(workload, Queue(policy="classic"))).run().unfinished == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/reference/known-issues.md")
+def test_a_rebuild_that_runs_when_the_simulation_stops_is_no_leak():
+    workload = generate("four", 42007)
+    assert Simulation(workload, sim_config(workload, Queue())).run().workers_leaked == 0
+
+
 def test_builds_on_a_lost_machine_are_built_again():
     report = Play(
         [*changes(9, 100), Fault(at=RUN / 2, kind="kill", target="machine", share=0.9)]

@@ -1,6 +1,7 @@
 from msgspec.structs import replace
 
-from tollgate.base.config import Job, load_config
+from tollgate.base.config import Job
+from tollgate.base.config_file import load_config
 from tollgate.local.config_file import save_config
 
 WRITTEN = """\

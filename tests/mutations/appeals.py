@@ -10,7 +10,11 @@ LISTED = {
     ("core/appeals/apply_appeals.py", STORIES): [
         ("it takes many passes", "not appeal.passes_lacking(state.thresholds)", "True"),
         ("a pass that may be a replay does not count", '"rebuild" and build.is_uncached:', '"rebuild":'),
-        ("a failure lowers the score", "appeal.failures += 1\n        appeal.round", "appeal.round"),
+        (
+            "a failure lowers the score",
+            "appeal.failures += 1\n        if appeal.opening:",
+            "if appeal.opening:",
+        ),
         ("a rebuild that is stopped in trouble counts", " or build.failure or build.symptoms", ""),
         (
             "so does one that outlasted a pass",
@@ -54,7 +58,7 @@ LISTED = {
     ("coordinator/service/returns.py", LEADER): [
         ("a commit returns once", "raise Conflict(ONLY_ONCE)", "pass"),
     ],
-    ("coordinator/restore/appeals.py", LEADER): [
+    ("coordinator/restore/doubts.py", LEADER): [
         ("a restore keeps a withdrawal", "if told.is_called_off and not", "if False and not"),
         ("a return needs the origin's word", "refs_are_current and is_known and not", "not"),
         ("an appeal that may have ended returns nothing", " and not may_have_ended", ""),
@@ -69,7 +73,7 @@ LISTED = {
         ("a withdrawn commit is let go", "not (is_unwanted or ", "not ("),
         ("what was forced off is let go", " or failed.failed_on in self._off_main", ""),
     ],
-    ("coordinator/restore/appeals.py", PENDING): [
+    ("coordinator/restore/doubts.py", PENDING): [
         ("a restore keeps a confirmation", "if told.upheld_by and", "if False and"),
     ],
     ("coordinator/landing/outbox.py", PENDING): [("the origin gets a confirmation", " | Upheld", "")],
@@ -83,7 +87,7 @@ LISTED = {
     ("coordinator/service/commands.py", FORGES): [
         ("a withdrawal passes on", "if change.retried_as else change", "if False else change"),
     ],
-    ("forge/returns.py", FORGES): [
+    ("forge/entry.py", FORGES): [
         ("a return needs the same head", "terms.departure(judged.pull, failed) or why", "why"),
     ],
 }

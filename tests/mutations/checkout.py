@@ -97,14 +97,14 @@ LISTED = (
     ("worker/checkout/worktree.py", REUSE, "git holds the lock", ", inherit=[self._lock]", ""),
     ("worker/checkout/lfs_files.py", SOURCES, "LFS content is hashed", "== pointer.oid:", "is not None:"),
     (
-        "worker/cache/loan.py",
+        "worker/cache/repository.py",
         DAMAGE,
         "a damaged cache is emptied",
         "await lender.discard(generation, doubt_leader=sealed)",
         "pass",
     ),
     (
-        "worker/cache/loan.py",
+        "worker/cache/repository.py",
         REUSE,
         "a sound cache is kept",
         "if sealed and not wrong_content and",
@@ -180,14 +180,14 @@ LISTED = (
         "coordinator/landing/lander.py",
         "tests/cluster/test_checkouts.py",
         "a landing confirms its sources",
-        "await self._ask_others(landing, self._added.first_unconfirmed(list(pairwise(trees))))",
+        "await self._added.first_unconfirmed(list(pairwise(trees)))",
         "None",
     ),
     (
         "coordinator/leadership/leader.py",
         "tests/cluster/test_checkouts.py",
         "a new leader knows what passed trees add",
-        "await self._notes.load()",
+        "await self._handover.load()",
         "pass",
     ),
     (

@@ -10,7 +10,7 @@ LISTED = {
         ("a token's authors take turns", "authors.move_to_end(author)", "pass"),
         ("a child waits for its parent", "return bool(parents)", "return False"),
     ],
-    ("coordinator/approvals/places.py", LEADER): [
+    ("coordinator/approvals/class_caps.py", LEADER): [
         ("each batch is held to the cap", "        if member.cap:\n", "        if False:\n"),
         ("an unsaved ending keeps its place", "each.name == name for each", "False for each"),
         ("a known key is answered", "request.key in known or ", ""),

@@ -51,8 +51,6 @@ LISTED = {
         ("a commit that has landed is no longer covered", " if self._state.may_bring(change, commit)", ""),
         ("main must still hold what a change follows", "if parent.merged_as and not", "if False and not"),
         ("undone work is not dropped", "return await self._undone.objection(", "return None and ("),
-    ],
-    "coordinator/merging/trailers.py": [
         ("a trailer needs the record", " if (each.id, each.commit) in merged", ""),
     ],
     "coordinator/merging/assembler.py": [
@@ -72,8 +70,8 @@ LISTED = {
         ("a landing is merged again first", ".candidate) != step.tree:", ".candidate) is None:"),
         (
             "a landing that was called off is not pushed",
-            "return landing == self._state.landing\n\n    async def _is_cleared",
-            "return True\n\n    async def _is_cleared",
+            "            if landing != self._state.landing:\n                return False\n",
+            "",
         ),
         ("a landing on its way is not called off", " or self._is_landing:", ":"),
     ],
@@ -148,7 +146,7 @@ LISTED = {
         ("a doubt of the pins outlasts its restore", "fence.doubts_pins or ", ""),
         ("a rewritten landing counts", "(c.id, c.commit) in pinned", "False"),
     ],
-    "coordinator/restore/orders.py": [
+    "coordinator/restore/admin_commands.py": [
         (
             "a backup's newer orders stand",
             "told.index <= (own := orders_of(state)).index",
@@ -222,10 +220,10 @@ LISTED = {
             "commit in self._state.holders",
         ),
         ("a restore skips used build ids", " + BUILD_ID_GAP", ""),
-        ("without a fence, it skips ids of changes", 'trace.refs == "current" and', "True and"),
+        ("without a fence, it skips ids of changes", 'trace.refs != "current" or', "False or"),
         ("and those that an earlier restore gave", "self._notes.skips(self._identity.owner.gate)", "[]"),
         ("a backup's change shrinks to its pin", "self._shrink_to(trace.pins)", "pass"),
-        ("and those of a dry run", " and not mark.dry_run", ""),
+        ("and those of a dry run", " or mark.dry_run", ""),
         ("a dry run's withdrawals come back", "self._notes.withdrawals(self._identity.owner.gate)", "[]"),
         ("and those that main's trailers name", "id < next_id + MOST_GAPS * gap", "False"),
         ("a restore skips the indexes of events", "first, index - first", "first, 0"),

@@ -43,14 +43,14 @@ LISTED = {
         ("a red main blames nobody", 'if state.health == "red" or ', "if "),
         (
             "unbuildable needs a try after its machines passed",
-            "losses.is_confirmed(state, build, bar.machines)",
+            "losses.is_confirmed(state, build, context.machines)",
             "True",
         ),
     ],
-    "core/verdicts/controls.py": [
+    "core/proof/controls.py": [
         ("a control from a red spell shows nothing", "build.started_index > state.blame_from", "True"),
     ],
-    "core/verdicts/order.py": [
+    "core/proof/four_steps.py": [
         ("a control follows the first failure", " if begins_after(control, each)", ""),
         ("the deciding build follows the control", " and begins_after(each, control)", ""),
         ("the last control ends after it", "control.ended_index < failed.ended_index", "False"),
@@ -59,7 +59,7 @@ LISTED = {
         ("a control runs the tests that failed", " if self.runs_all_of(control, each)", ""),
         ("so does the last", " if self.runs_all_of(each, deciding)", ""),
     ],
-    "core/verdicts/apply_doubt.py": [
+    "core/health/apply_health.py": [
         ("tests that main fails are a pause", ">= state.thresholds.red_after_failures", "< 0"),
         ("a control's copy may yet pass", "else is_settled and", "else"),
         ("a control's copy has passed", "if controls.has_passed_copy(state, build):", "if False:"),
@@ -70,11 +70,11 @@ LISTED = {
             "if True:",
         ),
     ],
-    "core/verdicts/outages.py": [
+    "core/health/outages.py": [
         ("a short outage excuses failures", ">= state.thresholds.outage_failures", "< 0"),
         ("a flake excuses nothing", ">= state.thresholds.outage_failures", "> 0"),
     ],
-    "core/diffs.py": [
+    "core/selection/diffs.py": [
         ("a retry keeps the base", " or each.may_have_failed)", ")"),
         ("so does one beside a build that may yet fail", "if each.live or each.state", "if each.state"),
         ("a promotion keeps it", "if state.selects_tests and state.main else", "if False else"),
@@ -92,7 +92,7 @@ LISTED = {
     "core/planner.py": [
         ("squash carries nothing", 'config.repo.merge_method == "squash"', "False"),
     ],
-    "core/landings.py": [
+    "core/landing/landings.py": [
         ("a landing waits for the last", "state.landing is not None or self._ledger", "self._ledger"),
         ("a landing obeys pauses", "return pauses.may_decide(urgent=bool(", "return dict(urgent=bool("),
         ("only the urgent front passes a pause", "if is_paused and not all", "if False and not all"),
@@ -102,7 +102,7 @@ LISTED = {
         ("a verdict obeys pauses", " or not self.may_begin:", ":"),
         ("a verdict needs main read just now", "if not self._main_is_fresh:", "if False:"),
     ],
-    "core/pauses.py": [
+    "core/pausing/pauses.py": [
         ("enough workers", "workers < least", "False"),
         ("an admin's pause", '"admin": Stops.ROUTINE_DECISIONS', '"admin": Stops.NOTHING'),
         ("only urgent changes pass a pause", "        if urgent:", "        if True:"),
@@ -138,7 +138,7 @@ LISTED = {
         ),
         (
             "a new leader settles stored results",
-            "it.\n                self._settle(build)",
+            "it.\n                self._end_if_decided(build)",
             "\n                pass",
         ),
         ("a live build is not archived", "not any(build.live for build in state.builds_of(change))", "True"),
@@ -151,7 +151,7 @@ LISTED = {
         ("a pass of some shards clears nothing", " and not (build.only or build.focus)", ""),
         ("a new main is untested", "state.main_passed = False", "state.main_passed = True"),
     ],
-    "core/verdicts/lost_builds.py": [
+    "core/losses/lost_builds.py": [
         ("unbuildable needs several machines", "max(1, min(2, machines))", "1"),
         ("a witness has passed since", "state.proven_at.get(machine, 0) > build.ended_index", "True"),
         ("a lost pool ends a pause once", " or pause.change == state.pool_lost_over", ""),
@@ -160,13 +160,13 @@ LISTED = {
         ("losses must be beyond chance", "** losses <= DEADLY_CHANCE", "<= 1"),
         ("builds on top speak for a tree", "state.subtree(candidate), streak[0]", "[candidate], streak[0]"),
     ],
-    "core/verdicts/loss_rate.py": [
+    "core/losses/loss_rate.py": [
         ("the pool's own rate counts", "max(learnt, ", "max(0, "),
     ],
     "core/ledger.py": [
         ("a broken invariant lets nothing out", "if self._broken_by:", "if False:"),
         ("an ended build frees its workers", "self.effects.append(Release(record.build))", "pass"),
-        ("void builds are cancelled", "self._doomed.setdefault(id, candidate.void)", "pass"),
+        ("void builds are cancelled", "self._to_cancel.setdefault(id, candidate.void)", "pass"),
     ],
     "git/origin/fenced_refs.py": [
         (

@@ -5,36 +5,36 @@ from tests.mutations.mutation import Mutation
 RULE, PENDING = "tests/stories/test_short_rule.py", "tests/stories/test_pending_verdicts.py"
 SMALL, FLAPPING = "tests/stories/test_steps_first.py", "tests/stories/test_flapping.py"
 LISTED = {
-    ("core/verdicts/short.py", RULE): [
+    ("core/proof/early_verdict.py", RULE): [
         ("it takes eight failures", "FAILURES, CONTROLS, MACHINES = 8,", "FAILURES, CONTROLS, MACHINES = 7,"),
         ("and two controls", " or len(self._passed) < CONTROLS or", " or"),
         ("one failure is late", " or not self._has_late_failure:", ":"),
         ("they began apart", "max(starts) - min(starts) < SPREAD * self._run or ", ""),
         ("on two machines", " or len(machines) < MACHINES", ""),
         ("the first to begin are awaited", "if self._awaited() or ", "if "),
-        ("its controls run the same tests", "order.runs_all_of(c, f)", "True"),
+        ("its controls run the same tests", "proof.runs_all_of(c, f)", "True"),
         ("a pass is a veto", 'any(each.state == "passed" for each in whole)', "False"),
         ("so is a like control", "alike(ended, failures, flaky) or", ""),
         ("though it is excused", "if not each.excused or each.ended_index > since", "if not each.excused"),
-        ("even by its name", "shows_alike(order.controls, failures, flaky)", "False"),
+        ("even by its name", "shows_alike(proof.controls, failures, flaky)", "False"),
         ("and those of others", " or self._others_fail()", ""),
         ("a replaced change gets its proof first", " or change.no_return", ""),
         ("so does an urgent one", " or change.urgent", ""),
     ],
-    ("core/verdicts/controls.py", RULE): [
+    ("core/proof/controls.py", RULE): [
         (
             "the archive leaves an excused veto",
-            "excused or (not state.doubt.is_red and",
+            "excused or (not state.main_trouble.is_red and",
             "excused or (False and",
         ),
         ("the archive leaves an older main's veto", "(ahead.void and not ahead.landed)", "ahead.void"),
     ],
-    ("core/verdicts/short.py", PENDING): [("and a returned one", "has_used_its_return(change) or ", "")],
+    ("core/proof/early_verdict.py", PENDING): [("and a returned one", "has_used_its_return(change) or ", "")],
     ("core/rules.py", RULE): [
-        ("a pass must be waiting", " and short.holds_up_a_pass(order.state, head)", ""),
-        ("only in a large pool", "    if bar.capacity >= LARGE_FROM:", "    if True:"),
+        ("a pass must be waiting", " and early_verdict.holds_up_a_pass(proof.state, head)", ""),
+        ("only in a large pool", "    if context.capacity >= LARGE_FROM:", "    if True:"),
     ],
-    ("core/verdicts/steps_first.py", SMALL): [
+    ("core/proof/early_verdict.py", SMALL): [
         (
             "a small pool takes two late failures",
             "LATE_FAILURES, BY_CHANCE = 2,",
@@ -45,17 +45,19 @@ LISTED = {
     ("core/rules.py", SMALL): [
         (
             "a small pool heeds the vetoes",
-            "found and not short.ShortRule(order, bar.now).sees_trouble",
+            "found and not early_verdict.ShortRule(proof, context.now).sees_trouble",
             "found",
         ),
         ("somebody must be waiting", " and suspect.change != state.queue[-1]", ""),
-        ("proofs do not pile up", "not any(overdue_verdicts(state, bar.now))", "True"),
+        ("proofs do not pile up", "not any(overdue_verdicts(state, context.now))", "True"),
     ],
     ("core/planner.py", RULE): [("confirm_first holds", "config.queue.confirm_first or ", "")],
     ("core/planner.py", "tests/ci/test_results.py"): [
         ("a CI gets the full proof first", " or config.ci)", ")")
     ],
-    ("core/verdicts/proof.py", RULE): [("three failures are late", " or lacking_late(order) else", " else")],
+    ("core/proof/full_proof.py", RULE): [
+        ("three failures are late", " or lacking_late(proof) else", " else")
+    ],
     ("core/appeals/rebuilds.py", PENDING): [
         ("a pending verdict lapses", "if lapses_at(self._state, each) <= now]", "if False]"),
         (
@@ -76,7 +78,7 @@ LISTED = {
         ("a pass opens a round", "elif _opens_a_round(state, appeal, build):", "elif False:"),
     ],
     ("core/appeals/proofs.py", PENDING): [
-        ("a failed control begins the counts anew", "if since else order", "if False else order"),
+        ("a failed control begins the counts anew", "if since else proof", "if False else proof"),
         ("no result times a troubled proof", ">= BY_THE_CLOCK_FROM:", "< 0:"),
         ("a deadly tree rests", "if len(tried) >= DEADLY_FROM and", "if False and"),
         ("long trouble costs few builds", "return SHARE_OF_AGE * (", "return 0 * ("),
@@ -92,8 +94,8 @@ LISTED = {
             "            pass\n",
         ),
     ],
-    ("core/verdicts/proof.py", FLAPPING): [
-        ("an outage begins the counts anew", "if b.started_index > since]", "]"),
+    ("core/proof/full_proof.py", FLAPPING): [
+        ("an outage begins the counts anew", "or each.started_index > since]", "or True]"),
         ("a struck tree takes a longer proof", "if was_struck or (", "if ("),
     ],
     ("core/planner.py", FLAPPING): [

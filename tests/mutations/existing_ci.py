@@ -8,7 +8,7 @@ LISTED = {
         ("an error outlasts a rerun", ' and each.state not in ("failed", "error")', ""),
     ],
     "core/rules.py": [("the core reads the checks itself", "build.ci is None or", "True or")],
-    "core/verdicts/ci_losses.py": [
+    "core/losses/ci_losses.py": [
         ("losses and passes take turns", "each.started_index > index", "each.ended_index > index"),
         ("a CI's own losses call for more", "** losses <= BY_CHANCE", "** losses <= 1"),
         ("a control must pass twice", "bool(build.subject)", "False"),
@@ -20,8 +20,8 @@ LISTED = {
         ("a sweep spares other gates", "self._own.fullmatch(name)", "re.match('(.)()', name)"),
         ("a refusal is one tree's", "isinstance(error, PushRefused) and (half", "False and (half"),
     ],
-    "ci/follower.py": [
-        ("jobs may not share a name", "one_run.vetted(followed.run, check)", "check"),
+    "ci/tracker.py": [
+        ("jobs may not share a name", "one_run.vetted(tracked.run, check)", "check"),
         ("a posted pass waits for the forge", "(is_read or not self.forge)", "True"),
         ("a doubtful pass is none", "if result.doubt:", "if False:"),
         ("a posted pass lifts no doubt", "if each.is_verified}", "}"),

@@ -4,46 +4,54 @@ from tests.mutations.mutation import Mutation
 
 FAIRNESS = "tests/pool/test_fairness.py"
 BATCHING = "tests/store/test_batching.py"
-QUARTERS = "tests/worker/test_quarters.py"
+GATE_FOLDERS = "tests/worker/test_gate_folders.py"
 
-# For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
-LISTED = {
-    "cell/desk.py": (FAIRNESS, ("a leader sees only its own shards", "held.gate == self.gate", "True")),
-    "cell/desks.py": (
+# A file, the tests that answer for it, and its checks as (name, code, what stands there without it).
+LISTED = [
+    ("cell/gates.py", FAIRNESS, ("a leader sees only its own shards", "held.gate == self.gate", "True")),
+    (
+        "cell/gates.py",
         FAIRNESS,
-        ("an outage of all gates stops no build", "any_is_led and not desk.leader", "not desk.leader"),
+        ("an outage of all gates stops no build", "any_is_led and not served.leader", "not served.leader"),
         ("an absent gate keeps what nobody needs", " if self._is_needed(report)", ""),
     ),
-    "pool/fairness.py": (
+    (
+        "pool/fairness.py",
         FAIRNESS,
         ("a gate stays within its part", "return held - self._outside >= self._part and", "return False and"),
-        ("a gate leaves room for those ahead", "(need := claim.need) and", "(need := None) and"),
+        ("a gate leaves room for those ahead", "(need := demand.need) and", "(need := None) and"),
         ("a build that is not owed comes last", "(not need.is_owed, need.since", "(False, need.since"),
     ),
-    "store/batching.py": (
+    (
+        "store/batching.py",
         BATCHING,
         ("each write of a batch has its own outcome", "is_done=is_done", "is_done=True"),
         ("a batch puts no key twice", " and keys.isdisjoint(own)", ""),
     ),
-    "store/fenced.py": (
+    (
+        "store/fenced.py",
         BATCHING,
         ("a saved drain is announced", "await announce_drains(self._backend)", "pass"),
         ("drains are read again once announced", "if serial == self._drains[0] else", "if True else"),
     ),
-    "store/prefixed.py": (
+    (
+        "store/backend.py",
         "tests/store/test_shared.py",
         ("the default gate's restore spares the others", "EVERY_KEY[1] + gate", 'b"g" + gate'),
     ),
-    "worker/node.py": (
+    (
+        "worker/node.py",
         "tests/worker/test_node.py",
-        ("a Stop is for the held gate", "(order.gate, ", "(self._held.gate, "),
+        ("a Stop is for the held gate", "(command.gate, ", "(self._held.gate, "),
     ),
-    "worker/quarters.py": (
-        QUARTERS,
+    (
+        "worker/gate_folders.py",
+        GATE_FOLDERS,
         ("each gate has its own cache", "if gate == DEFAULT_GATE else", "if True else"),
     ),
-    "worker/sandbox/sandbox.py": (
-        QUARTERS,
+    (
+        "worker/sandbox/sandbox.py",
+        GATE_FOLDERS,
         (
             "each repository has its own home caches",
             "self.user, self._own_caches, ",
@@ -51,7 +59,8 @@ LISTED = {
         ),
         ("and its own secrets", " or is_anothers(name, value, self._tenant)", ""),
     ),
-    "installation/front.py": (
+    (
+        "installation/front.py",
         "tests/installation",
         (
             "a request whose sender has gone is dropped",
@@ -59,8 +68,6 @@ LISTED = {
             "pass",
         ),
     ),
-}
+]
 
-MUTATIONS = {
-    Mutation(file, *check): suites.split() for file, (suites, *checks) in LISTED.items() for check in checks
-}
+MUTATIONS = {Mutation(file, *check): suites.split() for file, suites, *checks in LISTED for check in checks}

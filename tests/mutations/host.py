@@ -32,11 +32,15 @@ LISTED = {
         ("a promoted change ends no search", " and _landed_in_its_turn(each)", ""),
     ],
     ("coordinator/landing/takeover.py", GOES_BACK): [
-        ("lag is no reason to move the fence", "|= not isinstance(error, Lagging)", "= True"),
+        (
+            "lag is no reason to move the fence",
+            "if not isinstance(error, Lagging):\n            self._must",
+            "if True:\n            self._must",
+        ),
         ("a lost push from outside is noticed", "self._fence_was_lost = True", "pass"),
         ("so are pushes lost during a restore", "time.\n            await self._mend()", "time."),
     ],
-    ("core/pauses.py", GOES_BACK): [
+    ("core/pausing/pauses.py", GOES_BACK): [
         ("lost merges stop landings", '"lost_merges": Stops.DECISIONS', '"lost_merges": Stops.NOTHING'),
     ],
     ("audit/git_checks.py", GOES_BACK): [("a lost merge is a breach", "self._lost_merges(grafted)", "pass")],

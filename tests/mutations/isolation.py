@@ -9,14 +9,16 @@ NEIGHBOURS, LARGE_TREES = "tests/worker/test_host_lock.py", "tests/worker/test_l
 NETWORK, TEMPORARY = "tests/worker/test_sealed_network.py", "tests/worker/test_temporary.py"
 CACHES = "tests/worker/test_tool_caches.py"
 
-# For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
-LISTED = {
-    "worker/known_secrets.py": (
+# A file, the tests that answer for it, and its checks as (name, code, what stands there without it).
+LISTED = [
+    (
+        "worker/secrets/masking.py",
         (MASKING,),
         ("a known secret is masked", "data.replace(secret, MASK)", "data"),
         ("no secret is cut in two", "cut = start if start >= 0 else cut", "pass"),
     ),
-    "worker/masking.py": (
+    (
+        "worker/secrets/masking.py",
         (MASKING,),
         ("a login is masked", "_without_logins(data[:cut])", "data[:cut]"),
         ("the start of a credential is held back", "self._held = data[cut:] + unfinished", "cut = len(data)"),
@@ -24,13 +26,15 @@ LISTED = {
         ("a traced secret is masked", "if len(self._secrets) < self._most:", "if False:"),
         ("so is one in a test's name", "re.sub(form % re.escape(secret), MASK, data)", "data"),
     ),
-    "worker/printed_secrets.py": (
+    (
+        "worker/secrets/masking.py",
         (MASKING,),
         ("a marked value is hidden", "if len(text) >= SHORTEST_SECRET:", "if False:"),
         ("an unfinished value is held back", "cut = min(cut, value.label)", "pass"),
         ("and an unfinished label", "cut = label.start() if label else len(data)", "cut = len(data)"),
     ),
-    "worker/shell/result_caches.py": (
+    (
+        "worker/shell/switches.py",
         ("tests/worker/test_result_caches.py",),
         ("Go's results expire", 'test -d "$cache" &&', "false &&"),
         ("also in a cache that the job chooses", "GOFLAGS=-count=1 %s", "GOFLAGS=%s"),
@@ -38,14 +42,16 @@ LISTED = {
         ("and so do Gradle's", "if _MOVES_GRADLE.search(said):", "if False:"),
         ("only a job's own settings are edited", " and files.launch.is_own(settings):", ":"),
     ),
-    "worker/shard.py": (
+    (
+        "worker/shard.py",
         (CLUSTER, "tests/forge/test_pull_requests.py"),
-        ("a job's own secrets are masked", "self._mask.cover(order.job, os.environ)", "pass"),
-        ("a log is masked", "JobLog(order.log_bytes, self._mask)", "JobLog(order.log_bytes)"),
-        ("a test's name is masked", "self._mask.name(verdict.test)", "verdict.test"),
+        ("a job's own secrets are masked", "self._mask.cover(start.job, os.environ)", "pass"),
+        ("a log is masked", "JobLog(start.log_bytes, self._mask)", "JobLog(start.log_bytes)"),
+        ("a test's name is masked", "self._mask.name(result.test)", "result.test"),
         ("a symptom is masked", "seconds, self._mask.name(test))", "seconds, test)"),
     ),
-    "worker/sandbox/sandbox.py": (
+    (
+        "worker/sandbox/sandbox.py",
         (
             SANDBOX,
             SHELL,
@@ -86,13 +92,15 @@ LISTED = {
         ("a listed path must exist", "if missing := [", "if missing := [] and ["),
         ("changed settings are read again", "credentials.refresh()", "pass"),
     ),
-    "worker/sandbox/isolation.py": (
+    (
+        "worker/sandbox/isolation.py",
         (SANDBOX, SHELL),
         ("a job has its own processes", '"--unshare-pid", ', ""),
         ("a job can't unmount", '"--cap-drop", "ALL"', '"--cap-add", "ALL"'),
         ("a job can't signal bubblewrap", ', "setsid", "--wait"]', "]"),
     ),
-    "worker/sandbox/own_root.py": (
+    (
+        "worker/sandbox/own_folders.py",
         (TEMPORARY,),
         (
             "a job has its own temporary folders",
@@ -106,11 +114,13 @@ LISTED = {
         ),
         ("and writes nothing else for good", "Access.COPY if is_root else Access.FOREIGN", "Access.WRITE"),
     ),
-    "worker/sandbox/services.py": (
+    (
+        "worker/reaper/services.py",
         (NETWORK,),
         ("a socket that was linked into place is found", "if not os.path.lexists(name))", "if False)"),
     ),
-    "worker/sandbox/late_sockets.py": (
+    (
+        "worker/sandbox/late_sockets.py",
         (NETWORK,),
         (
             "a late socket stays hidden",
@@ -118,15 +128,18 @@ LISTED = {
             "if real := str(path):",
         ),
     ),
-    "worker/sandbox/grafting.py": (
+    (
+        "worker/reaper/namespaces.py",
         (NETWORK,),
         ("a job keeps its own socket", "if has_own_network and any(", "if False and any("),
     ),
-    "worker/sandbox/outbound.py": (
+    (
+        "worker/reaper/outbound.py",
         (NETWORK,),
         ("a closed port outside is refused", "if error != errno.ETIMEDOUT:", "if False:"),
     ),
-    "worker/sandbox/sealing.py": (
+    (
+        "worker/sandbox/isolation.py",
         (NETWORK,),
         (
             "a container engine breaks the seal",
@@ -134,17 +147,20 @@ LISTED = {
             "if engine := None:",
         ),
     ),
-    "worker/sandbox/caches.py": (
+    (
+        "worker/sandbox/caches.py",
         (CACHES, SANDBOX),
-        ("a lent cache is weeded", "cache.weed(files, checkout)", "pass"),
+        ("a lent cache is weeded", "cache.prune(files, checkout)", "pass"),
         ("and lent to one job", "fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)\n", "pass\n"),
         ("a cache behind a job's link is not the machine's", "for link in links_to(path)", "for link in ()"),
     ),
-    "worker/sandbox/own_servers.py": (
+    (
+        "worker/sandbox/pruning.py",
         (CACHES,),
         ("what a job served to itself goes", "number not in self._ports_of_services", "False"),
     ),
-    "worker/sandbox/weeding.py": (
+    (
+        "worker/sandbox/pruning.py",
         (CACHES,),
         ("what Maven installed goes", '{b"", *_repo', "{*_repo"),
         ("and what it copied from the tree", ", *_repositories_without_server(checkout)", ""),
@@ -155,7 +171,8 @@ LISTED = {
             "return True",
         ),
     ),
-    "worker/sandbox/credentials.py": (
+    (
+        "worker/secrets/credentials.py",
         (SANDBOX, CREDENTIALS),
         ("a job can't replace git's socket folder", "kept | {self._socket_folder}", "kept"),
         (
@@ -166,32 +183,39 @@ LISTED = {
         ("what git's settings name is hidden", " | self.git.named", ""),
         ("what ssh's settings name is hidden", " | self._ssh.named", ""),
     ),
-    "runtime/private_paths.py": (
+    (
+        "runtime/private_paths.py",
         (SANDBOX,),
         ("a stopped gate stays hidden", ", *(path for paths in _remembered() for path in paths)", ""),
     ),
-    "worker/sandbox/git_settings.py": (
+    (
+        "worker/secrets/git_and_ssh.py",
         (CREDENTIALS,),
         ("a conditional include counts", "self._include(setting)", "pass"),
     ),
-    "worker/sandbox/mounts.py": (
+    (
+        "worker/sandbox/mounts.py",
         (SANDBOX,),
         ("a hidden path's folders can't be renamed", "steps += self._pins(access, fixed)", "pass"),
     ),
-    "worker/sandbox/namespaces.py": (
+    (
+        "worker/reaper/namespaces.py",
         (LIKE_A_SHELL,),
         ("jobs have different process ids", "init * (int(GOLDEN_RATIO * ids) | 1) % ids", "1"),
     ),
-    "worker/sandbox/host_lock.py": (
+    (
+        "worker/reaper/host_lock.py",
         (NEIGHBOURS,),
         ("a job that runs alone keeps others out", "self._set(fcntl.F_RDLCK, runs)", "pass"),
         ("no job is overtaken", "self._set(fcntl.F_RDLCK, asked + self._asked_at)", "pass"),
     ),
-    "worker/shell/room.py": (
+    (
+        "worker/shell/room.py",
         ("tests/worker/test_leftovers.py",),
         ("a disk that was short is watched", "return self._used_up", "return None"),
     ),
-    "worker/checkout/contents.py": (
+    (
+        "worker/checkout/contents.py",
         ("tests/worker/test_sources.py",),
         (
             "an ignored submodule is in the diff",
@@ -199,19 +223,23 @@ LISTED = {
             "pass",
         ),
     ),
-    "worker/checkout/workspace.py": (
+    (
+        "worker/checkout/workspace.py",
         (LARGE_TREES,),
         ("a tight disk blames no tree", "return not is_nearly_full(self.folder)", "return True"),
     ),
-    "packs/publish/blame.py": (
+    (
+        "packs/publish/blame.py",
         ("tests/worker/test_hosts.py",),
         ("a confirmation ends no failure to deliver", "if key not in self._undelivered:", "if True:"),
     ),
-    "packs/room.py": (
+    (
+        "packs/room.py",
         (LARGE_TREES,),
         ("nor does a tight leader or cell", " and not is_nearly_full(folder) else", " else"),
     ),
-    "worker/shell/runner.py": (
+    (
+        "worker/shell/runner.py",
         (NEIGHBOURS, SHELL, "tests/worker/test_leftovers.py", "tests/worker/test_result_caches.py"),
         (
             "no change passes on another's result of Go",
@@ -223,11 +251,13 @@ LISTED = {
         ("a failure on a tight disk runs again", "and room.may_have_run_out and", "and False and"),
         ("a full disk is no failure", "ran_out=room.ran_out", "ran_out=False"),
     ),
-    "worker/sandbox/home.py": (
+    (
+        "worker/sandbox/own_folders.py",
         ("tests/worker/test_credentials.py",),
         ("the job account's home is refused", "Path(value).resolve().is_relative_to(home)", "False"),
     ),
-    "worker/checkout/slots.py": (
+    (
+        "worker/checkout/slots.py",
         (LIKE_A_SHELL,),
         ("outsiders can't reach a checkout", "os.fchmod(lock, 0o700)", "os.fchmod(lock, 0o711)"),
         (
@@ -236,26 +266,31 @@ LISTED = {
             "True",
         ),
     ),
-    "worker/shell/reaper.py": (
+    (
+        "worker/reaper/reaper.py",
         (SANDBOX, NETWORK),
-        ("nor is a job that lost its network", "network.close() else CUT_OFF", "network.close() else ending"),
+        (
+            "nor is a job that lost its network",
+            "network.close() else CUT_OFF",
+            "network.close() else outcome",
+        ),
         (
             "a failed sandbox is no verdict",
-            "greeter(line)):\n                    return NOT_STARTED",
-            "greeter(line)):\n                    return FAILED",
+            "next_sender(line)):\n                    return NOT_STARTED",
+            "next_sender(line)):\n                    return FAILED",
         ),
     ),
-    "worker/sandbox/network.py": (
+    (
+        "worker/reaper/network.py",
         (CLUSTER, NETWORK),
         ("a job's last words leave", "(events.poll(0) or is_sending())", "False"),
         ("nor through the relay", 'check(libc.unshare(CLONE_NEWIPC), "unshare")', "pass"),
     ),
-    "local/git_server.py": (
+    (
+        "local/git_server.py",
         (CLUSTER,),
         ("a job can't push over HTTP", "[_refuse_jobs] if", "[] if"),
     ),
-}
+]
 
-MUTATIONS = {
-    Mutation(file, *check): list(suites) for file, (suites, *checks) in LISTED.items() for check in checks
-}
+MUTATIONS = {Mutation(file, *check): list(suites) for file, suites, *checks in LISTED for check in checks}

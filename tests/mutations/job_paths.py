@@ -9,13 +9,13 @@ TREES, STORIES, CLUSTER = (
 )
 
 LISTED = {
-    ("base/job_paths.py", TREES): [
+    ("base/paths.py", TREES): [
         (
             "an unmatched file runs every job",
             "return matched if matched & self._vouched else self._all",
             "return matched",
         ),
-        ("only a voting job vouches for a file", "self._vouched * job.voting", "self._vouched"),
+        ("only a voting job vouches for a file", "(self._vouched if job.voting else 0)", "self._vouched"),
         ("a wildcard takes a folder", "if has_wildcard(pattern):", "if False:"),
         ("an edit of the jobs runs them all", "[(jobs_file, self._all)] if jobs_file else ()", "()"),
         ("an empty diff runs every job", "(marks or self._all) | self._always", "marks | self._always"),
@@ -27,7 +27,7 @@ LISTED = {
     ("coordinator/merging/job_choice.py", CLUSTER): [
         ("a change that is undone counts", "await touched.jobs(*pairs)", "await touched.jobs(pairs[0])"),
     ],
-    ("core/scopes.py", STORIES): [
+    ("core/selection/scopes.py", STORIES): [
         ("a new approval runs the job that failed", "[*change.owed_besides(None).shards]", "[]"),
         ("so does an equal tree", "if is_twin and other", "if False and other"),
         ("a rebuild runs its verdict's jobs", "return appeal.skipped if", "return () if"),
@@ -40,8 +40,12 @@ LISTED = {
     ("core/state.py", STORIES): [
         ("a narrower pass carries no failure", " and build.runs_jobs_of(other)", "")
     ],
-    ("audit/job_paths.py", "tests/audit/test_job_paths.py"): [
-        ("the audit finds a skipped job", '"jobs", not missing,', '"jobs", True,'),
+    ("audit/job_checks.py", "tests/audit/test_job_paths.py"): [
+        (
+            "the audit finds a skipped job",
+            '"jobs", not missing, f"{what}, which skipped {\',',
+            '"jobs", True, f"{what}, which skipped {\',',
+        ),
     ],
 }
 

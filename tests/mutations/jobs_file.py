@@ -30,7 +30,7 @@ LISTED = {
         ),
         ("a link is no jobs file", "if not stat.S_ISREG(entry.mode):", "if not entry.id:"),
     ],
-    ("core/job_edits.py", STORIES): [
+    ("core/selection/job_edits.py", STORIES): [
         ("a companion must pass", 'and each.state == "passed" for each in builds', "for each in builds"),
         ("each build has its own companion", "any(each.beside == build.id and", "any(each.beside and"),
         ("a waiver is for the jobs that main had", " and change.waiver.jobs == ahead", ""),
@@ -69,17 +69,17 @@ LISTED = {
             "self.kind",
         ),
     ],
-    ("core/verdicts/trial.py", "tests/stories/test_full_proof.py"): [
+    ("core/proof/full_planner.py", "tests/stories/test_full_proof.py"): [
         (
             "a policy's tries can't starve the controls",
-            "return len(self._order.failures) >= proof.MOST_FAILURES and",
-            "return False and",
+            "len(self._proof.failures) >= full_proof.MOST_FAILURES and",
+            "False and",
         )
     ],
     ("core/appeals/rebuilds.py", STORIES): [
         ("an edit's control runs the jobs from before it", "if is_control and appeal.control_job", "if False")
     ],
-    ("audit/jobs_file.py", AUDIT): [
+    ("audit/job_checks.py", AUDIT): [
         ("the audit demands main's jobs too", "after if is_waived else before + after", "after"),
         ("the audit counts only a companion that passed", ' if each.state == "passed")]', ")]"),
     ],

@@ -13,18 +13,18 @@ LISTED = {
     "coordinator/leadership/election.py": (
         (
             "a leader without room makes way",
-            "            make_way_for_commits(self._context, self.name, leader.condition),\n",
+            "            step_down_if_fetches_fail(self._context, self.name, leader.condition),\n",
             "",
             f"{SICK}::test_a_leader_without_room_for_one_commit_makes_way_for_one_with_room",
         ),
         (
             "a leader whose pushes fail makes way",
-            "            make_way_for_pushes(self._context, self.name, leader.condition),\n",
+            "            step_down_if_pushes_fail(self._context, self.name, leader.condition),\n",
             "",
             f"{SICK}::test_a_leader_whose_pushes_alone_are_refused_or_cut_makes_way",
         ),
     ),
-    "coordinator/leadership/connectivity.py": (
+    "coordinator/leadership/stepping_down.py": (
         (
             "a coordinator that may not push is unfit",
             "if not (fetches and pushes):",
@@ -40,9 +40,16 @@ LISTED = {
         ("overload moves no leader", "self._leader.load.is_swamped", "False", MAKING_WAY),
         ("it excuses no refusal", " and not is_sure", "", MAKING_WAY),
         ("one slow answer moves no leader", "if has_failed else SILENT_LEAD_SECONDS", "", MAKING_WAY),
+        ("one lucky push moves no leader", "range(PEERS_PASSES)", "range(1)", MAKING_WAY),
+        ("a leader stays if all are refused", "if not await _peer_may_push(", "if False and (", MAKING_WAY),
     ),
-    "coordinator/leadership/overload.py": (
-        ("a busy loop keeps its lease", "await store.renew(term)", "pass", OVERLOAD),
+    "coordinator/leadership/lease.py": (
+        (
+            "a busy loop keeps its lease",
+            "(Unavailable):\n                    await store.renew(term)",
+            "(Unavailable):\n                    pass",
+            OVERLOAD,
+        ),
         ("a blocked loop lets its lease go", "if is_working and (", "if (", OVERLOAD),
         ("so does one that spins", " < HELPED_UNTIL", "", OVERLOAD),
     ),
@@ -58,17 +65,13 @@ LISTED = {
     "core/ledger.py": (
         (
             "a void build that waits to be cancelled takes no news",
-            "self._doomed.pop(id, None)",
-            "self._doomed.pop(id) if id == next(iter(self._doomed), 0) else None",
+            "self._to_cancel.pop(id, None)",
+            "self._to_cancel.pop(id) if id == next(iter(self._to_cancel), 0) else None",
             "tests/stories/test_deep_chains.py",
         ),
     ),
-    "coordinator/leadership/push_trial.py": (
-        ("one lucky push moves no leader", "range(PEERS_PASSES)", "range(1)", MAKING_WAY),
-        ("a leader stays if all are refused", "if not await _peer_may_push(", "if False and (", MAKING_WAY),
-    ),
     "cell/relay.py": (("a cell's probe is large", " headers=PADDING,", "", "tests/cell/test_relay.py"),),
-    "protocol/cell_status.py": (
+    "protocol/connection.py": (
         ("a worker's probe is large", "headers=PADDING | ", "headers=", "tests/pool/test_faults.py"),
     ),
     "coordinator/service/commands.py": (

@@ -43,7 +43,7 @@ LISTED = {
         ("a retry brings back nothing that was forced off", "lost.commits.get(c, 0) > change.id", "False"),
         ("nor what it can't tell from that", "change.id < lost.unknown_below", "False"),
     ],
-    ("coordinator/restore/orders.py", "tests/coordinator/test_what_is_approved.py"): [
+    ("coordinator/restore/admin_commands.py", "tests/coordinator/test_what_is_approved.py"): [
         ("a restore recalls what was forced off", "if told.forced_off != own.forced_off:", "if False:"),
     ],
     ("git/origin/fence.py", "tests/coordinator/test_what_is_approved.py"): [

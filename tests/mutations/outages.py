@@ -5,7 +5,7 @@ from tests.mutations.mutation import Mutation
 TESTS = ["tests/policy/test_outages.py"]
 
 LISTED = {
-    "core/verdicts/tally.py": [
+    "core/landing/tally.py": [
         (
             "an outage forgives no other failure",
             " and not each.in_outage for each in tries",
@@ -18,16 +18,18 @@ LISTED = {
             "False",
         ),
         ("but no later ones", "all(each.started_index < seen_at for each in failed)", "True"),
+    ],
+    "core/proof/signs.py": [
         ("a struck control speaks for a like suspect", "(each.in_outage and any(", "(False and any("),
     ],
-    "core/verdicts/short.py": [
+    "core/proof/early_verdict.py": [
         (
             "failures that showed in an outage wait",
             "if outages.may_explain(self._state, failures):",
             "if False:",
         ),
     ],
-    "core/verdicts/outages.py": [
+    "core/health/outages.py": [
         ("only a main that has passed shows an outage", '"main" and has_passed', '"main"'),
         ("only main shows an outage", 'build.kind == "main" and has_passed', "True"),
         ("outages in a row end in a pause", "outage.earlier < state.thresholds.most_outages", "True"),

@@ -3,7 +3,7 @@
 from tests.mutations.mutation import Mutation
 
 LISTED = {
-    "core/verdicts/bisection.py": [
+    "core/explain/bisection.py": [
         ("one shard's pass is void if tests move", " and not (build.only and self._tests_move)", ""),
         (
             "a failure must follow the history",
@@ -13,7 +13,7 @@ LISTED = {
         ("a carried change may fail for its own reason", "if end > point and all(", "if False and all("),
         ("a failure is repeated beside its controls", "(FAILURES_BESIDE_CONTROLS - beside)", "0"),
     ],
-    "core/verdicts/partner_search.py": [
+    "core/explain/partner_search.py": [
         (
             "a control runs the partner's tests",
             "landed[point].commit if wanted.is_control else None",

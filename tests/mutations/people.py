@@ -19,9 +19,9 @@ LISTED = {
     ("coordinator/signin/provider.py", RENEWALS): [
         ("a refresh is of the same person", 'claims["sub"] != subject', "False"),
     ],
-    ("coordinator/signin/renewals.py", RENEWALS): [
-        ("a write asks the provider", "if anew or not standing.is_fresh", "if not standing.is_fresh"),
-        ("a read asks the provider in time", "if anew or not standing.is_fresh", "if anew"),
+    ("coordinator/signin/sessions.py", RENEWALS): [
+        ("a write asks the provider", "if anew or not sign_in.is_fresh", "if not sign_in.is_fresh"),
+        ("a read asks the provider in time", "if anew or not sign_in.is_fresh", "if anew"),
         ("one coordinator at a time refreshes", "if is_free and (", "if ("),
     ],
     ("coordinator/signin/people.py", TOKENS): [
@@ -46,12 +46,13 @@ LISTED = {
             "None:\n                refusals",
         ),
     ],
-    ("dashboard/other_sites.py", "tests/dashboard/test_routes.py"): [
+    ("dashboard/routes.py", "tests/dashboard/test_routes.py"): [
         ("another site changes nothing", "not may_send(request, asked or request.method)", "False")
     ],
     ("coordinator/webhooks/sender.py", WEBHOOKS): [
         ("no ending is told before the origin has it", "item.change not in hidden", "True"),
         ("no record is trimmed before its news is saved", "min(through, self._feed.saved_index)", "through"),
+        ("only 2xx counts", "status < 300", "status < 400"),
     ],
     ("coordinator/webhooks/feed.py", WEBHOOKS): [
         ("a new leader reads what the last one missed", "self._inherited_index - last", "0"),
@@ -59,10 +60,9 @@ LISTED = {
         ("a restore's endings wait for each other", "self._state.known_below is not None", "False"),
         ("another gate's older history is not told", "took_over and _is_history(record)", "False"),
     ],
-    ("coordinator/webhooks/receiver.py", WEBHOOKS): [("only 2xx counts", "status < 300", "status < 400")],
     ("coordinator/webhooks/slack.py", WEBHOOKS): [("users' text stays text", "map(_escaped,", "map(str,")],
-    ("core/apply_orders.py", CLOCK): [("the clock gives no order", " and not record.expired", "")],
-    ("coordinator/restore/orders.py", RESTORES): [
+    ("core/pausing/apply_pauses.py", CLOCK): [("the clock gives no order", " and not record.expired", "")],
+    ("coordinator/restore/admin_commands.py", RESTORES): [
         ("a cancelled plan stays so", "if each in state.planned_pauses", "if False")
     ],
     ("coordinator/leadership/leader.py", RESTORES): [

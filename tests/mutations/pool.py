@@ -10,9 +10,10 @@ HANDOVER = "tests/pool/test_handover.py"
 HEALTH = "tests/pool/test_health.py"
 DIAGNOSIS = "tests/pool/test_diagnosis.py"
 
-# For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
-LISTED = {
-    "core/gate.py": (
+# A file, the tests that answer for it, and its checks as (name, code, what stands there without it).
+LISTED = [
+    (
+        "core/gate.py",
         LOST_SHARDS,
         (
             "only a job that allows it has a shard moved",
@@ -20,7 +21,8 @@ LISTED = {
             "",
         ),
     ),
-    "core/verdicts/lost_shards.py": (
+    (
+        "core/losses/lost_builds.py",
         LOST_SHARDS,
         ("a proof's shards stay together", ' or (build.kind, build.purpose) != ("chain", "queue")', ""),
         ("an ended build has no shard moved", 'build.state != "running" or ', ""),
@@ -31,7 +33,8 @@ LISTED = {
         ("a build outlives one machine", "build.died_on <= {machine} and ", ""),
         ("and so does a tree", " and not any(each.died_on for each in others)", ""),
     ),
-    "pool/scheduler.py": (
+    (
+        "pool/scheduler.py",
         f"{SCHEDULER} {LABELS}",
         (
             "a placed build is not queued again",
@@ -41,23 +44,26 @@ LISTED = {
         ("a waiting build keeps its machines", "withheld = withheld.union(choice.kept)", "pass"),
         ("a released build leaves the queue", "        self._queued.pop(build, None)\n", ""),
     ),
-    "pool/choice.py": (
+    (
+        "pool/choice.py",
         f"tests/pool/test_choice.py {SCHEDULER} {HEALTH}",
         ("a retry avoids its machines", "{*dispatch.avoid, *doubtful,", "{*doubtful,"),
         ("copies run on different machines", "(sick | used, sick)", "(sick,)"),
         ("a second copy waits for another machine", "return free < count <= live and", "return False and"),
         (
             "a machine that can't be tried holds no other back",
-            " if any(stock.free_in(stock.bays_of(name)))][:1]",
+            " if any(stock.free_in(stock.buckets_of(name)))][:1]",
             "][:1]",
         ),
     ),
-    "pool/stock.py": (
+    (
+        "pool/stock.py",
         LABELS,
-        ("a shard gets only a worker that can run it", " if needs <= rack.labels]", "]"),
+        ("a shard gets only a worker that can run it", " if needs <= subpool.labels]", "]"),
         ("no worker gets two shards of a build", " if worker not in self.withheld)", ")"),
     ),
-    "pool/placement.py": (
+    (
+        "pool/placement.py",
         RECONCILER,
         ("a shard ends once", "shard not in self.ended and ", ""),
         ("a lost build has no result", " and self.stage is not Stage.LOST", ""),
@@ -67,11 +73,13 @@ LISTED = {
             "name in self.by_worker",
         ),
     ),
-    "pool/handover.py": (
+    (
+        "pool/reconciler.py",
         HANDOVER,
         ("a successor's builds are spared", "if held.epoch > self._epoch:", "if False:"),
     ),
-    "pool/reconciler.py": (
+    (
+        "pool/reconciler.py",
         f"{RECONCILER} {HANDOVER} tests/pool/test_lost_shards.py",
         (
             "a result is for the wanted build",
@@ -137,7 +145,8 @@ LISTED = {
             "elif False:",
         ),
     ),
-    "pool/roster.py": (
+    (
+        "pool/roster.py",
         f"{RECONCILER} tests/pool/test_choice.py {HEALTH} {LABELS}",
         (
             "an old report is ignored",
@@ -157,12 +166,14 @@ LISTED = {
             "self._sick.items()]",
         ),
     ),
-    "pool/machine_health.py": (
+    (
+        "pool/machine_health.py",
         f"{HEALTH} {DIAGNOSIS}",
         ("a build blames once", "        self.ended(build)\n", ""),
         ("only a proven machine is taken out", "sickness.proven and not", "not"),
     ),
-    "pool/diagnosis.py": (
+    (
+        "pool/diagnosis.py",
         f"{HEALTH} {DIAGNOSIS}",
         (
             "builds that share an untried change count once",
@@ -178,24 +189,29 @@ LISTED = {
         ),
         ("a server's outage takes no machine out", 'last.failure != "server" and ', ""),
     ),
-    "pool/pool.py": (
+    (
+        "pool/pool.py",
         "tests/pool",
         ("a result is stored before it is acknowledged", "await self._listener.stored()", "pass"),
         ("a new leader hears the cells first", "if not self._unheard_cells and counts", "if counts"),
     ),
-    "cell/desk.py": (
+    (
+        "cell/gates.py",
         "tests/cell tests/pool",
         ("an old leader is refused", "if epoch < self.epoch and", "if False and"),
     ),
-    "core/pauses.py": (
+    (
+        "core/pausing/pauses.py",
         "tests/stories/test_sealing_choice.py",
         ("an upgraded gate waits for `sealed`", "self._state.awaits_sealing_choice and", "False and"),
     ),
-    "core/outcomes.py": (
+    (
+        "core/outcomes.py",
         RECONCILER,
         ("a result names the worker's tree", "**asdict(self)", '**asdict(self) | {"tree": "a" * 40}'),
     ),
-    "core/verdicts/outside_losses.py": (
+    (
+        "core/losses/outside_losses.py",
         "tests/stories/test_outside_losses.py",
         (
             "only quick losses of main excuse a change",
@@ -203,20 +219,24 @@ LISTED = {
             "deaths",
         ),
     ),
-    "core/giving_way.py": (
+    (
+        "core/progress/giving_way.py",
         "tests/stories/test_giving_way.py",
         ("the foremost build moves only once", "not has_moved and ", ""),
     ),
-    "pool/hosts.py": (
+    (
+        "pool/hosts.py",
         "tests/pool/test_hosts.py",
         ("a host has one seat", "return {worker for line in lines for worker in line}", "return set()"),
         ("a host that is had gets no job", "self._holders.add(worker)", "pass"),
     ),
-    "protocol/greeting.py": (
+    (
+        "protocol/connection.py",
         "tests/pool/test_protocol.py",
         ("a cell of another protocol is refused", "require_protocol(cell, welcome.protocol, own)", "pass"),
     ),
-    "cell/hub.py": (
+    (
+        "cell/hub.py",
         "tests/cell tests/pool",
         (
             "a worker needs its token",
@@ -246,12 +266,13 @@ LISTED = {
             "pass",
         ),
     ),
-    "worker/node.py": (
+    (
+        "worker/node.py",
         "tests/worker/test_node.py tests/pool",
         ("a worker holds one shard", "if self._held is None and not", "if not"),
         (
             "a Stop is for the held build",
-            " and (self._held.gate, self._held.build) == (order.gate, order.build)",
+            " and (self._held.gate, self._held.build) == (command.gate, command.build)",
             "",
         ),
         (
@@ -267,41 +288,46 @@ LISTED = {
         ("a signalled job never passes", "shard.was_signalled if has_passed else ", ""),
         ("a result is kept until the Stop", "self._held if settled and not self._stopped else None", "None"),
     ),
-    "worker/shard.py": (
+    (
+        "worker/shard.py",
         "tests/worker/test_node.py tests/pool",
         ("the checkout has the build's tree", "if tree != assignment.tree:", "if False:"),
         ("a job has a timeout", "asyncio.timeout(watchdog.fixed_limit)", "asyncio.timeout(None)"),
-        ("a checkout has a timeout", "asyncio.timeout(order.prepare_seconds)", "asyncio.timeout(None)"),
+        ("a checkout has a timeout", "asyncio.timeout(start.prepare_seconds)", "asyncio.timeout(None)"),
     ),
-    "worker/link/tether.py": (
+    (
+        "worker/link/machine_link.py",
         "tests/pool",
         ("a job ends with its lease", "self.lease_seconds, self._interrupt)", "self.lease_seconds, int)"),
         ("a frozen switchboard is no cell", "while self._missed_beats <= SILENT_BEATS:", "while True:"),
-        ("a namesake does not hurry to another cell", "if cell != stay.cell and", "if False and"),
+        ("a namesake does not hurry to another cell", "if cell != session.cell and", "if False and"),
     ),
-    "worker/link/switchboard.py": (
+    (
+        "worker/link/switchboard.py",
         "tests/pool/test_machines.py",
         ("a frozen node is given up", "if process.unanswered_beats >= SILENT_BEATS:", "if False:"),
         ("so is an idle one", " or self._beats % IDLE_BEATS == 0", ""),
     ),
-    "worker/shell/runner.py": (
+    (
+        "worker/shell/runner.py",
         "tests/worker/test_shell.py",
         (
             "an interrupted job has no verdict",
-            "ending in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or was_stopped",
-            "ending or was_stopped",
+            "outcome in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or was_stopped",
+            "outcome or was_stopped",
         ),
         (
             "a dead reaper's job is killed",
-            "if not (ending := await job.end(KILL_SECONDS)):",
-            "if not (ending := await job.end(KILL_SECONDS)) and False:",
+            "if not (outcome := await job.end(KILL_SECONDS)):",
+            "if not (outcome := await job.end(KILL_SECONDS)) and False:",
         ),
         ("an earlier worker's job is killed", "if self._running_flag.exists():", "if False:"),
         ("a running job is flagged", "self._running_flag.touch()", "pass"),
     ),
-    "worker/shell/reaper.py": (
+    (
+        "worker/reaper/reaper.py",
         "tests/worker/test_shell.py",
-        ("only status 0 passes", "ENDINGS = {0: PASSED} | {", "ENDINGS = {0: PASSED, 1: PASSED} | {"),
+        ("only status 0 passes", "OUTCOMES = {0: PASSED} | {", "OUTCOMES = {0: PASSED, 1: PASSED} | {"),
         ("only the shell's status counts", "if child[0] == job:", "if child[0]:"),
         ("orphans come to the reaper", "PR_SET_CHILD_SUBREAPER, 1,", "PR_SET_CHILD_SUBREAPER, 0,"),
         ("a silent worker's job is killed", " or time.monotonic() >= self._deadline", ""),
@@ -314,7 +340,8 @@ LISTED = {
             "if not message:\n            os._exit(0)",
         ),
     ),
-    "worker/checkout/clean.py": (
+    (
+        "worker/checkout/clean.py",
         "tests/worker/test_checkout.py",
         (
             "a changed directory is listed",
@@ -326,7 +353,8 @@ LISTED = {
         ("a link is no directory", "entry.is_dir(follow_symlinks=False)", "entry.is_dir()"),
         ("a directory's mode is restored", "os.fchmod(descriptor, self.mode)", "pass"),
     ),
-    "worker/cache/folder.py": (
+    (
+        "worker/cache/folder.py",
         "tests/packs",
         (
             "a small pack has its checksum",
@@ -345,7 +373,8 @@ LISTED = {
             "ids := object_ids(pack.idx)",
         ),
     ),
-    "worker/cache/cache.py": (
+    (
+        "worker/cache/cache.py",
         "tests/packs",
         ("a ticket needs its root", "return ticket.root in holdings.roots and holdings", "return holdings"),
         ("a ticket needs its parcels", " and has_parcels", ""),
@@ -355,7 +384,8 @@ LISTED = {
             "ticket.stream in holdings.streams",
         ),
     ),
-    "worker/cache/repository.py": (
+    (
+        "worker/cache/repository.py",
         "tests/packs",
         (
             "damage empties the cache once",
@@ -363,8 +393,6 @@ LISTED = {
             "if True:",
         ),
     ),
-}
+]
 
-MUTATIONS = {
-    Mutation(file, *check): suites.split() for file, (suites, *checks) in LISTED.items() for check in checks
-}
+MUTATIONS = {Mutation(file, *check): suites.split() for file, suites, *checks in LISTED for check in checks}

@@ -9,26 +9,26 @@ LISTED = {
     ("core/rules.py", STORIES): [
         (
             "a failure in a push has its exact prefix",
-            "_check_blame(state, build, onto, ended, bar.machines)",
+            "_check_blame(state, build, onto, ended, context.machines)",
             "pass",
         ),
         ("runs in turn wait for a carried flake", "not is_rate_known or ", ""),
         ("a ladder waits for a carried outage", "each.change == found.build.change", "False"),
     ],
-    ("core/verdicts/controls.py", STORIES): [
+    ("core/proof/controls.py", STORIES): [
         ("a silent control excuses before it is main", ", *state.builds_of(ahead))", ",)"),
     ],
     ("core/gate.py", STORIES): [("a new leader completes a push", "finish_records(self._ledger)", "pass")],
-    ("core/foreseen.py", STORM): [
+    ("core/landing/endings.py", STORM): [
         ("and what landed ahead of it", "commit in landed or ", ""),
     ],
     ("coordinator/landing/lander.py", LEADERS): [
-        ("a late pass calls a failure off", "if self._has_a_late_pass(landing):", "if False:"),
+        ("a late pass calls a failure off", "if rules.has_late_pass(self._state, landing):", "if False:"),
     ],
     ("coordinator/landing/host_trials.py", "tests/coordinator/test_refused_changes.py"): [
         ("a refusal outlasts the other change's trial", "    if await refuses_each():\n", "    if True:\n"),
     ],
-    ("core/refusals.py", "tests/stories/test_refusals.py"): [
+    ("core/landing/refusals.py", "tests/stories/test_refusals.py"): [
         ("proofs go on behind a refused change", "if awaited != state.awaited_instead:", "if False:"),
     ],
     ("packs/publish/addresses.py", "tests/worker/test_hosts.py"): [
@@ -43,7 +43,7 @@ LISTED = {
         ("a lost reply hides no earlier failure", "await self._pins.outbox.note_taken()", "pass"),
         ("main confirms no failure of a backup's intent", "return bool(landing.sequels) and", "return 0 and"),
     ],
-    ("git/origin/shared_pushes.py", GIT): [
+    ("git/origin/push.py", GIT): [
         ("a rider shares its push's fate", "rider.error = error", "pass"),
         ("a rider is refused only by itself", "error.was_shared = True", "pass"),
     ],

@@ -37,7 +37,7 @@ LISTED = {
     ("worker/shell/pytest_plugin.py", WORKER): [
         (
             "no teardown is excused",
-            'if report.when == "teardown" or not (report.failed',
+            "if _is_teardown(call) or not (report.failed",
             "if not (report.failed",
         ),
         ("no link is excused", "module.parts[-len(spelled) :] != spelled", "False"),

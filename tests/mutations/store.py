@@ -6,7 +6,7 @@ LISTED = {
     "store/fenced.py": [
         ("a reader's page has no gap", "records[0][0] != found[-1][0] + 1", "False"),
         ("a reader's page is cut by bytes", "size <= PAGE_BYTES", "True"),
-        ("a write needs its term", "[_fence(term), *same_store", "[*same_store"),
+        ("a write needs its term", "[_term_row(term), *same_store", "[*same_store"),
         ("a write needs the same store", "*same_store, *write.expect", "*write.expect"),
         (
             "a refused write is reported",
@@ -31,7 +31,7 @@ LISTED = {
         ("only an equal batch counts as a copy", "get([key]) == [batch]", "get([key]) != [None]"),
         ("only a batch of this epoch counts as a copy", "Batch(term.epoch,", "Batch(0,"),
         ("an append fits a row", "        _require_fits(key, batch)\n", ""),
-        ("a failure is checked against the term", "(TERM, current) != _fence(term)", "False"),
+        ("a failure is checked against the term", "(TERM, current) != _term_row(term)", "False"),
         ("a failure is checked against the store", "self._identity not in (None, identity)", "False"),
         ("another store is refused", "self._identity not in (None, row)", "False"),
         ("another store's snapshot is refused", "self._require_same_store(identity)", "pass"),

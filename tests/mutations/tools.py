@@ -18,16 +18,14 @@ MUTATIONS = {
     Mutation(
         "coordinator/history/indexer.py", "a report counts no hidden ending", "[*self._state.unsaved, ", "["
     ): ["tests/coordinator/test_outbox.py"],
-    Mutation(
-        "audit/squashed_work.py", "only the last landing is surely there", " == {main} or", " or"
-    ): AUDIT,
-    Mutation("audit/squashed_work.py", "git must give the same tree", " and by_git == by_gate", ""): AUDIT,
+    Mutation("audit/merge_checks.py", "only the last landing is surely there", " == {main} or", " or"): AUDIT,
+    Mutation("audit/merge_checks.py", "git must give the same tree", " and by_git == by_gate", ""): AUDIT,
     Mutation("audit/merge_checks.py", "a commit lands once", "commit not in held", "True"): AUDIT,
     Mutation(
         "audit/record_checks.py", "a build's id is new", " and id not in self._history.recovered_builds", ""
     ): AUDIT,
     Mutation(
-        "coordinator/history/outages.py",
+        "coordinator/history/flakes.py",
         "an outage is no flake",
         "if later.began < earlier.over:",
         "if False:",

@@ -7,28 +7,28 @@ LEADER, CLUSTER = "tests/coordinator/test_tries.py", "tests/cluster/test_tries.p
 WORKER, CI, FORGE = "tests/worker/test_tries.py", "tests/ci/test_tries.py", "tests/forge/test_tries.py"
 
 LISTED = {
-    ("core/sides/sides.py", STORIES): [
+    ("core/side_builds/lifecycle.py", STORIES): [
         ("a try's result is of its own tree", ".worker, side.tree) ==", ".worker, result.tree) =="),
         ("a try's shard counts once", "earlier.shard != result.shard for", "True for"),
     ],
-    ("core/sides/sides.py", LEADER): [
+    ("core/side_builds/lifecycle.py", LEADER): [
         ("tries that are off end", "(why := config.why_no_tries)", "(why := '')")
     ],
-    ("core/sides/sides.py", CLUSTER): [
+    ("core/side_builds/lifecycle.py", CLUSTER): [
         ("a retired job's secret stays one", "{*listed, *self._state.secret_names}", "{*listed}")
     ],
-    ("pool/spare.py", POOL): [
+    ("pool/side_builds.py", POOL): [
         ("a side build gives way", "self._reconciler.lose(placement, GAVE_WAY)", "pass"),
         ("a try goes where it can be sealed", "self._roster.without_seal if aside.is_try else ()", "()"),
     ],
     ("pool/reconciler.py", POOL): [
         (
             "a try counts against no machine",
-            "        if not placement.is_aside:\n            self._health",
+            "        if not placement.is_side_build:\n            self._health",
             "        if True:\n            self._health",
         ),
     ],
-    ("pool/side_orders.py", CLUSTER): [("a try's job is sealed", "replace(job, sealed=True)", "job")],
+    ("pool/commands.py", CLUSTER): [("a try's job is sealed", "replace(job, sealed=True)", "job")],
     ("worker/shard.py", WORKER): [
         ("a worker that can't seal runs no try", "if sandbox.why_unsealed:", "if False:"),
         ("a try gets no secret from its command", "if why := sandbox.confined.refusal:", "if why := '':"),
@@ -44,9 +44,9 @@ LISTED = {
         ("a try writes no shared cache", ", self._tries_caches)", ")"),
     ],
     ("worker/sandbox/confined.py", WORKER): [
-        ("a try gets no socket", "for path in found if _is_within(path, self.shown)", "for path in found")
+        ("a try gets no socket", "for path in found if is_within(path, self.shown)", "for path in found")
     ],
-    ("worker/sandbox/outbound.py", WORKER): [
+    ("worker/reaper/outbound.py", WORKER): [
         (
             "nor a port at another address",
             "is_withheld(opening.family, opening.address, self._only_ports)",
@@ -57,7 +57,7 @@ LISTED = {
         ("one person's tries are bounded", ">= most:", ">= 99:"),
         ("only its owner cancels a try", "and by.name != side.by", "and False"),
     ],
-    ("ci/inbox.py", CI): [("no report on a try pauses", "if not build.is_aside:", "if True:")],
+    ("ci/inbox.py", CI): [("no report on a try pauses", "if not build.is_side_build:", "if True:")],
     ("ci/executor.py", CI): [
         ("a try on a CI gives way", "                self._stop_tries_in_the_way()\n", "")
     ],

@@ -17,7 +17,7 @@ LISTED = {
     ("worker/checkout/contents.py", EVERY_FILE): [
         ("a worker shows every file", "if ticket.every_file:", "if False:"),
     ],
-    ("pool/orders.py", "tests/pool/test_kinds_of_job.py"): [
+    ("pool/commands.py", "tests/pool/test_kinds_of_job.py"): [
         (
             "an undeclared job sees every file",
             "every_file = is_undeclared(job) and",
@@ -25,7 +25,7 @@ LISTED = {
         ),
         ("only a selector gets a made base", "if job.selects_tests:", "if not is_undeclared(job):"),
     ],
-    ("ci/parents.py", "tests/ci/test_diffs.py"): [
+    ("ci/preparer.py", "tests/ci/test_diffs.py"): [
         ("an undeclared CI sees every file", "(is_undeclared(self._ci) and", "(False and"),
         ("a sweep spares its parents", "self._recent.append(base)", "pass"),
         ("or they are made again", "if self._made_in == self._mirror_now():", "if True:"),
@@ -37,8 +37,16 @@ LISTED = {
         ("a moved file shows wherever it may be", '"--find-copies"', '"--find-renames"'),
         ("an undone file shows", "if candidate.void:", "if True:"),
         ("a carrier shows it too", "state.root.depth), self._max_carry)", "state.root.depth), 1)"),
-        ("so does a rebuild", 'if build.purpose in ("rebuild", "proof"):', "if False:"),
+        ("so does a rebuild", 'if build.purpose in ("rebuild", "proof", "partner"):', "if False:"),
+        ("and a search for a partner", '"proof", "partner"):', '"proof"):'),
         ("an undone new file takes every file", "every_file = True", "pass"),
+    ],
+    ("core/model.py", "tests/stories/test_selective_jobs.py"): [
+        (
+            "a named failure counts before its build ends",
+            " or any(symptom.test for symptom in self.symptoms)",
+            "",
+        ),
     ],
     ("core/gate.py", "tests/stories/test_selective_jobs.py"): [
         (
@@ -47,39 +55,35 @@ LISTED = {
             "config.repo.merge_method, *on_record[2:]",
         ),
     ],
-    ("coordinator/restore/recovery.py", "tests/upgrade/test_old_landings.py"): [
+    ("migrate/endings.py", "tests/upgrade/test_old_landings.py"): [
         ("an old approval does not date the upgrade", "each.title_given is not None", "True"),
     ],
     ("base/config.py", "tests/stories/test_runs_all_tests.py"): [
         ("one undeclared job is enough", "any(map(is_undeclared", "all(map(is_undeclared"),
     ],
-    ("core/verdicts/proof.py", "tests/stories/test_control_rules.py"): [
-        ("the full proof takes many runs", " or any(lacking(order)) or", " or"),
-        ("a doubt calls for more failures", " + MORE_FAILURES * doubted", ""),
+    ("core/proof/full_proof.py", "tests/stories/test_control_rules.py"): [
+        ("the full proof takes many runs", " or any(lacking(proof)) or", " or"),
+        ("a doubt calls for more failures", " + MORE_FAILURES * against", ""),
         ("so does a test that has flaked", "UNSTEADY) if share else 0", "UNSTEADY) if False else 0"),
     ],
     ("core/state.py", "tests/stories/test_endings.py"): [
-        (
-            "a lucky pass lands nothing",
-            "if not 0 < limits.outvoted_from <=",
-            "if not 0 > limits.outvoted_from <=",
-        ),
+        ("a lucky pass lands nothing", "if not (of_tree and candidate.tree):", "if True:"),
     ],
-    ("core/verdicts/order.py", "tests/stories/test_control_rules.py"): [
+    ("core/proof/four_steps.py", "tests/stories/test_control_rules.py"): [
         (
             "a greeting must come from a later leader",
             "greeted_by > failed.ended_in",
             "greeted_by >= failed.ended_in",
         ),
     ],
-    ("core/verdicts/proof.py", "tests/stories/test_hangs_in_turn.py"): [
+    ("core/proof/full_proof.py", "tests/stories/test_hangs_in_turn.py"): [
         ("a good tree's hang calls for the long proof", " or HUNG in state.good_runs", ""),
-        ("so does a control's failure", "if doubts(order) or", "if"),
+        ("so does a control's failure", "if counterevidence(proof) or", "if"),
     ],
-    ("core/verdicts/tally.py", LUCK): [
+    ("core/landing/tally.py", LUCK): [
         ("a new failure takes two passes", "1 if _is_known_flake(each, flaky) else", "1 if True else"),
         ("a failure with no name is no known flake", "return bool(build.named_at) and not", "return not"),
-        ("a scout's failure counts", "if limits.passes_per_failure == 1:", "if True:"),
+        ("a scout's failure counts", "scouts = _failed_scouts(own, limits)", "scouts = []"),
     ],
     ("core/apply.py", LUCK): [
         (
@@ -87,7 +91,7 @@ LISTED = {
             "if earlier := state.indexes.ended.get(change.commit):",
             "if earlier := ():",
         ),
-        ("one pass makes no known flake", '"chain" or not state.is_outvoted(candidate)', '"chain" or True'),
+        ("one pass makes no known flake", '"chain" or not state.lacks_passes(candidate)', '"chain" or True'),
     ],
     ("core/model.py", "tests/stories/test_lucky_passes.py"): [
         ("failures outlast a promotion", "items() if each != tree)", "items() if False)"),
@@ -96,7 +100,11 @@ LISTED = {
         ("the archive keeps what a commit owes", "if change.handed_on.passes:", "if False:"),
     ],
     ("core/apply.py", "tests/stories/test_endings.py"): [
-        ("only a whole pass proves a machine", "if not state.thresholds.whole_results:", "if True:"),
+        (
+            "only a whole pass proves a machine",
+            "        if result.silence is not None and is_usual:",
+            "        _prove_machines(state, build)\n        if result.silence is not None and is_usual:",
+        ),
     ],
     ("core/rules.py", "tests/stories/test_endings.py"): [
         ("one machine's timeouts count in the end", " or len(seats) >= TIMEOUTS_ON_ONE_MACHINE", ""),

@@ -14,7 +14,7 @@ from tollgate.local.ports import reserve_ports
 from tollgate.packs.faults import FetchFailed, ServerFault
 from tollgate.packs.publish import packer, publisher
 from tollgate.worker.cache import cache as cache_module
-from tollgate.worker.cache import folder, lock
+from tollgate.worker.cache import folder, repository
 from tollgate.worker.cache import repository as shared
 
 
@@ -192,7 +192,7 @@ async def test_a_tree_is_never_published_in_part(network, host):
 
 
 async def test_a_frozen_neighbour_does_not_stall_the_machine(network, host, monkeypatch):
-    monkeypatch.setattr(lock, "FROZEN_SECONDS", 0.2)
+    monkeypatch.setattr(repository, "FROZEN_SECONDS", 0.2)
     cache = network.machine()
     cache.git_dir.mkdir()
     with (cache.git_dir / "fetching").open("w") as held:

@@ -6,7 +6,7 @@ import secrets
 import pytest
 
 from tests.packs.rig import files_of
-from tollgate.packs.publish import parcels, publisher
+from tollgate.packs.publish import packer, publisher
 from tollgate.packs.publish.packer import Packer
 
 LARGE = 200_000
@@ -14,8 +14,8 @@ LARGE = 200_000
 
 @pytest.fixture(autouse=True)
 def small_limits(monkeypatch):
-    monkeypatch.setattr(parcels, "MOST_STREAMED_BYTES", LARGE // 2)
-    monkeypatch.setattr(parcels, "MOST_STREAMED_FILES", 20)
+    monkeypatch.setattr(packer, "MOST_STREAMED_BYTES", LARGE // 2)
+    monkeypatch.setattr(packer, "MOST_STREAMED_FILES", 20)
 
 
 def large_change(host, files: int = 1) -> str:

@@ -7,12 +7,12 @@ import pytest
 
 from tollgate.core.model import Build, Candidate, Change, ShardResult
 from tollgate.policy.scouted import blame
+from tollgate.policy.scouted.batches import grid, pools
 from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.evidence import Evidence
 from tollgate.policy.scouted.job import Job
 from tollgate.policy.scouted.likelihood import Likelihood
 from tollgate.policy.scouted.line import Line
-from tollgate.policy.scouted.looks import grid, pools
 from tollgate.policy.scouted.traits import Traits
 from tollgate.policy.scouted.tuning import Tuning
 from tollgate.policy.scouted.weighing import NEAR, Weighing

@@ -37,7 +37,7 @@ def test_the_slowest_wait_of_a_plain_day(day, minutes):
     assert Simulation(workload, sim_config(workload)).run().wait_p99 <= minutes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/reference/known-issues.md")
 def test_fifty_builds_whose_job_names_nothing_are_no_slower_than_in_release_0_4_0():
     day = read_workload(Path(__file__).parent / "days" / "nameless.jsonl")
     assert Simulation(day, sim_config(day)).run().wait_p99 <= 130

@@ -9,9 +9,9 @@ from tests.policy.test_blame import Lab
 from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.core.model import Change
-from tollgate.policy.scouted import looks, policy
+from tollgate.policy.scouted import batches, policy
+from tollgate.policy.scouted.batches import PLACED_BATCH, WHY
 from tollgate.policy.scouted.line import Entry
-from tollgate.policy.scouted.looks import SURVEY, WHY
 from tollgate.policy.scouted.relatives import RELATED, Relatives
 from tollgate.policy.scouted.tuning import Tuning
 
@@ -57,13 +57,13 @@ def test_the_failures_of_a_change_that_needed_another_stay_its_own_once_it_has_l
 
 
 @pytest.fixture
-def vague_looks(monkeypatch):
+def vague_batches(monkeypatch):
     """Each change is in one scout, as if other breaks had stopped the rest."""
 
     def in_threes(batch, *_):
         return [list(each) for _, each in groupby(batch, key=lambda entry: entry.column // 3)]
 
-    monkeypatch.setattr(looks, "pools", in_threes)
+    monkeypatch.setattr(batches, "pools", in_threes)
 
 
 def late_break(**tuning) -> Play:
@@ -79,17 +79,19 @@ def longest_wait_for_a_pass(play: Play) -> float:
     return max(each.ended_at - play.sim.world.change(each.change).approved_at for each in passes)
 
 
-def test_each_likely_outcome_of_a_late_doubt_is_built_at_once(vague_looks):
+def test_each_likely_outcome_of_a_late_doubt_is_built_at_once(vague_batches):
     play, patient = late_break(), late_break(futures_after=math.inf)
     assert longest_wait_for_a_pass(play) < 2.3 * RUN < 2.7 * RUN < longest_wait_for_a_pass(patient)
     assert play.failed == patient.failed == [20, 50, 80, 110, 251]
 
 
-def test_surveys_go_round_the_changes_of_which_one_stops_a_shard(vague_looks):
+def test_surveys_go_round_the_changes_of_which_one_stops_a_shard(vague_batches):
     play = late_break().until(251 / 150 + 1.25)
     doubted = {id for id in play.state.queue if play.chance(id) > 0.1}
     assert 251 in doubted and max(map(play.chance, doubted)) < 0.8
-    surveys = (set(play.state.members(each)) for each in play.builds if each.why == WHY[SURVEY] and each.live)
+    surveys = (
+        set(play.state.members(each)) for each in play.builds if each.why == WHY[PLACED_BATCH] and each.live
+    )
     assert set().union(*(each for each in surveys if not each & doubted)) >= set(range(260, 390))
 
 

@@ -6,9 +6,10 @@ from tests.policy.traffic import RUN, Play, changes, defect
 from tests.stories.timed import SMALL, TimedStory
 from tollgate.base.config import Queue
 from tollgate.core import records as r
+from tollgate.core.landing.tally import tally
 from tollgate.core.model import Build, ShardResult
+from tollgate.core.proof.signs import failed_alike
 from tollgate.core.thresholds import THRESHOLDS
-from tollgate.core.verdicts.tally import failed_alike, tally
 from tollgate.lab.workloads.workload import Defect, Fault
 
 
@@ -91,6 +92,29 @@ def verdict_beside(*outages: Fault) -> r.Rejected:
 def test_an_outage_that_strikes_only_later_controls_does_not_put_a_verdict_off():
     verdict = verdict_beside(outage(3.2, 0.25))
     assert verdict.is_pending and verdict.at == verdict_beside().at
+
+
+def test_nor_does_one_that_is_over_before_its_first_failure_shows():
+    def played(*outages: Fault) -> Play:
+        play = Play([*changes(220, 100, {170: defect(0.5)}), *outages], keep_going=True, workers=2400)
+        play.to_the_end()
+        return play
+
+    third_control = [each for each in played().builds if each.purpose == "control"][2]
+    play = played(brief := outage(third_control.started_at / RUN - 0.015, 0.03))
+    failed = [each for each in play.builds if each.state == "failed" and not each.named_at]
+    assert any(each.purpose == "control" for each in failed)
+    assert all(each.in_outage and each.ended_at > brief.at + brief.seconds for each in failed)
+    assert [each.is_pending for each in play.records if isinstance(each, r.Rejected)] == [True]
+
+
+@pytest.mark.parametrize("at", [2.9, 3.1])
+def test_a_full_proof_does_not_wait_for_builds_that_began_before_an_outage(at):
+    play = Play([*changes(64, 16, {32: defect(0.3)}), outage(at, 0.15)], Queue(confirm_first=True))
+    play.to_the_end()
+    (verdict,) = (each for each in play.records if isinstance(each, r.Rejected))
+    # The hold ends a tenth of a run after the outage, and six rounds then begin within a quarter.
+    assert verdict.at < (at + 0.15 + 0.1 + 0.25 + 1) * RUN
 
 
 def test_failures_that_nearly_all_showed_during_an_outage_fail_nobody_early():

@@ -190,7 +190,7 @@ def test_the_smallest_pool_clears_a_backlog(workers):
     assert play.failed == [7, 8, 30]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/reference/known-issues.md")
 def test_a_small_pool_ends_a_change_for_every_run_though_nameless_breaks_hide_each_other():
     broken = {number: defect(0.99) for number in (2, 4, 7, 9, 11, 12, 15, 22, 25, 26, 34, 35)}
     play = Play(changes(44, 7, broken), workers=8, shards=1, **BLIND)
@@ -199,7 +199,7 @@ def test_a_small_pool_ends_a_change_for_every_run_though_nameless_breaks_hide_ea
     assert max(sixth - first for first, sixth in zip(ends, ends[6:], strict=False)) <= 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/reference/known-issues.md")
 def test_a_change_that_breaks_a_flaky_test_holds_a_small_pool_for_six_runs_at_most():
     traffic = changes(40, 1, {35: defect(0.99, test="flaky/1")})
     play = Play(traffic, workers=4, shards=1, flake_rate=0.2, flaky_tests=1)

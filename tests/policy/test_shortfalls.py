@@ -8,7 +8,9 @@ from tests.policy.test_backlogs import longest_wait
 from tests.policy.test_scouted import day_of_short_steps
 from tests.policy.traffic import PROOF, Play, changes, defect
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+pytestmark = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see docs/reference/known-issues.md"
+)
 
 
 def test_the_suspicion_of_a_pair_names_the_partner():

@@ -8,7 +8,7 @@ import pytest
 
 from tests.policy.traffic import PROOF, RUN, Play, changes, defect
 from tollgate.base.config import Queue
-from tollgate.base.projects import projects_of
+from tollgate.base.paths import projects_of
 from tollgate.lab.sim import Delays, Simulation, jobs, sim_config
 from tollgate.lab.workloads.catalog import load_workload
 from tollgate.lab.workloads.truth import Truth
@@ -306,4 +306,7 @@ def test_a_break_of_a_test_that_is_known_to_flake_takes_no_more_runs_than_any_ot
     play = Play(changes(1, 100, {1: defect(0.9)})).until(0.5)
     play.state.flaky_tests["t"] = 5
     assert play.to_the_end().wait_max * 60 / RUN < 2 + 3 * PROOF
-    assert play.failed == [1] and sum(build.change == 1 and build.binds for build in play.builds) >= 12
+    assert (
+        play.failed == [1]
+        and sum(build.change == 1 and build.has_failed_a_test for build in play.builds) >= 12
+    )

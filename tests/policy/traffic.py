@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from tollgate.base.config import Queue
 from tollgate.core.model import Build
+from tollgate.core.progress.trend import worker_seconds
 from tollgate.core.records import BuildEnded, Planned, Record
-from tollgate.core.trend import worker_seconds
 from tollgate.lab.sim import Delays, Simulation, sim_config
 from tollgate.lab.workloads.workload import Approve, Defect, Event, Header, Workload
 from tollgate.policy.scouted.policy import Scouted

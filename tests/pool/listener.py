@@ -4,8 +4,8 @@ import asyncio
 from collections import defaultdict
 
 from tollgate.core.gate import Gate
+from tollgate.core.health.hangs import UNLEARNT
 from tollgate.core.model import Build
-from tollgate.core.verdicts.hangs import UNLEARNT
 
 
 class _Core:

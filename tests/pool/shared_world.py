@@ -1,4 +1,4 @@
-"""Several gates' real pools and the cells' real desks, with workers and links in memory."""
+"""Several gates' real pools and the cells' real gates, with workers and links in memory."""
 
 import itertools
 import random
@@ -9,12 +9,11 @@ from msgspec.structs import replace
 
 from tests.pool.listener import Recorder
 from tollgate.base.config import Cluster, Config, Job, OtherGate, Repo
-from tollgate.cell.desk import Attachment, Presence
-from tollgate.cell.desks import Desks
+from tollgate.cell.gates import Attachment, Presence, ServedGates
 from tollgate.core.effects import Dispatch
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.pool import TICK_SECONDS, Pool
-from tollgate.protocol.messages import Claim, Forward, Gone, Order, Report, Start, Synced
+from tollgate.protocol.messages import Forward, Gone, PoolDemand, Report, Start, Synced, WorkerCommand
 
 CELLS = ("c1", "c2")
 LEASE = 10
@@ -32,7 +31,7 @@ class Link:
         self.sent += 1
         self.waiting.append(
             msgspec.msgpack.decode(
-                msgspec.msgpack.encode(message), type=Report | Gone | Synced | Claim | Forward
+                msgspec.msgpack.encode(message), type=Report | Gone | Synced | PoolDemand | Forward
             )
         )
 
@@ -50,19 +49,19 @@ class Leader(Recorder):
         self.pool, self.inboxes = Pool(self.config, None, None, self.epoch, "", self), []
         self.pool.adopt(map(self.record, self.running))
         self.pool.set_drained(set(drained))
-        for cell, desks in self.world.cells.items():
-            desk = desks.open(self.config.gate)
+        for cell, gates in self.world.cells.items():
+            served = gates.open(self.config.gate)
             self.inboxes.append(Link(self.world, lambda news, cell=cell: self.pool._heard(cell, news)))
             self.pool._cells._links[cell] = Link(
-                self.world, lambda m, at=(desks, desk): self.world.order(*at, m)
+                self.world, lambda m, at=(gates, served): self.world.order(*at, m)
             )
-            desks.seat(desk, Attachment(self.inboxes[-1], ""), self.epoch, "")
+            gates.seat(served, Attachment(self.inboxes[-1], ""), self.epoch, "")
 
     def die(self):
         for link in self.pool._cells._links.values():
             link.drop()
-        for desks in self.world.cells.values():
-            desks.vacate(desks.open(self.config.gate))
+        for gates in self.world.cells.values():
+            gates.vacate(gates.open(self.config.gate))
         self.pool = None
 
     @property
@@ -117,7 +116,7 @@ class SharedWorld:
         self.links, self._chance, self._ticks = [], random.Random(seed), 0
         self._began = {}
         self.workers = {cell: {} for cell in CELLS}
-        self.cells = {cell: Desks(self.workers[cell], LEASE, ()) for cell in CELLS}
+        self.cells = {cell: ServedGates(self.workers[cell], LEASE, ()) for cell in CELLS}
         self.reports, self._to_worker, self._to_cell = {}, {}, {}
         for number, labels in enumerate(machines):
             cell, attachment = CELLS[number % len(CELLS)], Attachment(None, "")
@@ -155,15 +154,18 @@ class SharedWorld:
         counts = Counter(each.held.gate for each in self.reports.values() if each.held)
         return [counts[leader.config.gate] for leader in self.leaders]
 
-    def order(self, desks, desk, message):
-        if isinstance(message, Claim):
-            desks.claimed(desk, message)
+    def order(self, gates, served, message):
+        if isinstance(message, PoolDemand):
+            gates.note_demand(served, message)
         else:
-            desk.note_order(message.worker)
+            served.note_command(message.worker)
             self._to_worker[message.worker].send(message)
 
     def _obey(self, forward):
-        order, report = msgspec.msgpack.decode(forward.order, type=Order), self.reports[forward.worker]
+        order, report = (
+            msgspec.msgpack.decode(forward.command, type=WorkerCommand),
+            self.reports[forward.worker],
+        )
         if isinstance(order, Start):
             held = report.held or order.held
             report = report if report.held else replace(report, has_host=order.runs_alone(can_seal=True))
@@ -200,8 +202,8 @@ class SharedWorld:
             self._ticks += 1
             for pool in (each.pool for each in self.leaders if each.pool):
                 pool._tick(self._ticks * TICK_SECONDS)
-            for desks in () if self._ticks % 10 else self.cells.values():
-                for forward in desks.beat():
+            for gates in () if self._ticks % 10 else self.cells.values():
+                for forward in gates.beat():
                     self._to_worker[forward.worker].send(forward)
         self.settle()
 

@@ -7,7 +7,7 @@ import pytest
 
 from tests.pool.shared_world import LEASE, SharedWorld
 from tollgate.base.config import Job
-from tollgate.cell.desks import FORGOTTEN_BEATS
+from tollgate.cell.gates import FORGOTTEN_BEATS
 from tollgate.pool.fairness import fair_part
 
 ONE_GPU = ((), (), (), ("gpu",))

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from tests.pool.world import PLAIN, World
 from tollgate.core.effects import Dispatch
 from tollgate.core.outcomes import Lost
-from tollgate.pool.precautions import KEPT_SECONDS
+from tollgate.pool.commands import KEPT_SECONDS
 from tollgate.protocol.messages import ALL_THE_ROOM
 
 

@@ -10,7 +10,7 @@ from aiohttp import web
 from tests.pool.rig import until
 from tollgate.base.config import Security
 from tollgate.local.ports import reserve_url
-from tollgate.protocol.cell_status import PADDING
+from tollgate.protocol.connection import PADDING
 from tollgate.protocol.messages import Report, Synced
 from tollgate.protocol.version import PROTOCOL
 from tollgate.runtime.net import serve

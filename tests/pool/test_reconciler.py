@@ -6,9 +6,9 @@ from msgspec.structs import replace
 from tests.pool.world import LEASE, PLAIN, TREE, World
 from tollgate.base.config import Job
 from tollgate.core.effects import Dispatch
+from tollgate.core.health.hangs import UNLEARNT, HangLimit
 from tollgate.core.model import Symptom
 from tollgate.core.outcomes import Lost, Passed
-from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit
 from tollgate.protocol.connection import silence_seconds
 
 

@@ -2,17 +2,19 @@
 
 from tests.pool.world import PLAIN, TREE, World
 from tollgate.base.config import Job
-from tollgate.core.effects import Aside, Dispatch
-from tollgate.core.sides.model import GAVE_WAY
-from tollgate.core.sides.sides import PRIORITIES
+from tollgate.core.effects import Dispatch, SideBuildRun
+from tollgate.core.side_builds.lifecycle import PRIORITIES
+from tollgate.core.side_builds.model import GAVE_WAY
 
 
 def set_aside(world, *builds, jobs=None, is_try=True):
     jobs = jobs or world.config.jobs
     for build in builds:
         shards, priority = sum(job.shards for job in jobs), PRIORITIES["try" if is_try else "advice"]
-        aside = Aside(jobs, is_try)
-        world.scheduler.dispatch(Dispatch(build, TREE, shards, 1, priority, is_hint=True, aside=aside), PLAIN)
+        aside = SideBuildRun(jobs, is_try)
+        world.scheduler.dispatch(
+            Dispatch(build, TREE, shards, 1, priority, is_hint=True, side_build=aside), PLAIN
+        )
     world.settle()
 
 
@@ -40,6 +42,15 @@ def test_only_as_many_give_way_as_the_queue_needs_and_the_newest_go_first():
     world.release(13, 12)
     assert world.held_builds() == {1: 2, 2: 2, 10: 2, 11: 2}
     assert gave_way(world) == [13, 12]
+
+
+def test_a_side_build_whose_worker_another_gate_has_won_gives_way_and_is_not_lost():
+    world = World(machines=1, each=2)
+    world.deaf.add("m0-1")
+    set_aside(world, 10)
+    world.report("m0-1", taken=True)
+    world.settle()
+    assert gave_way(world) == [10]
 
 
 def test_jobs_that_do_not_vote_give_way_to_a_try_and_leave_it_the_workers():

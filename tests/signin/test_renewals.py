@@ -7,7 +7,7 @@ import pytest
 
 from tests.signin.test_tokens import coordinator, id_token, identify, idp, sign_in  # noqa: F401
 from tollgate.coordinator.http.routes import READ
-from tollgate.coordinator.signin import renewals
+from tollgate.coordinator.signin import sessions
 from tollgate.runtime.tokens import Forbidden, Unauthorized
 
 # ruff: noqa: F811
@@ -34,7 +34,7 @@ async def test_someone_whom_the_provider_has_removed_can_no_longer_write(idp, to
 async def test_nor_read_after_a_few_minutes(idp, token, monkeypatch):
     people, idp.refresh_token = coordinator(idp), "another"
     await identify(people, token, *READ)
-    monkeypatch.setattr(renewals, "FRESH_SECONDS", 0)
+    monkeypatch.setattr(sessions, "FRESH_SECONDS", 0)
     with pytest.raises(Unauthorized):
         await identify(people, token, *READ)
 
@@ -65,7 +65,7 @@ async def test_a_silent_provider_locks_out_no_admin_and_its_late_answer_is_kept(
     people = coordinator(idp)
     idp.may_answer.clear()
     with monkeypatch.context() as patch:
-        patch.setattr(renewals, "WAIT_SECONDS", 0.2)
+        patch.setattr(sessions, "WAIT_SECONDS", 0.2)
         await identify(people, token, "admin", anew=True)
     idp.may_answer.set()
     await identify(people, token, "admin", anew=True)

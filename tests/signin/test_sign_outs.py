@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tollgate.coordinator.signin.sign_outs import SignOuts
+from tollgate.coordinator.signin.sessions import SignOuts
 from tollgate.runtime.tokens import Unauthorized
 from tollgate.store.interface import StoreUnavailable
 
@@ -29,7 +29,7 @@ async def test_a_read_that_comes_during_a_look_waits_for_it():
 
 
 async def test_a_read_is_refused_though_its_look_times_out(monkeypatch):
-    monkeypatch.setattr("tollgate.coordinator.signin.sign_outs.LOOK_SECONDS", 0.01)
+    monkeypatch.setattr("tollgate.coordinator.signin.sessions.LOOK_SECONDS", 0.01)
     here, there = SignOuts(store := Sessions()), SignOuts(store)
     await there.add("a.b.c", 0)
     store.signed_out = asyncio.Event().wait

@@ -58,7 +58,7 @@ class Appeals(Simulation):
                 return
             due = min((each.rounds[0] for each in world.state.appeals.values() if each.rounds), default=0)
             # One that is overdue waits for other jobs, until its time is up.
-            world.time += due - world.now if due > world.now else DAY
+            self._idle_until(world.time + (due - world.now if due > world.now else DAY))
             world.step()
             self._drain()
         raise AssertionError(f"appeals never end: {world.state.appeals}")

@@ -66,5 +66,8 @@ class WithAdvice(ByPaths, WithTries):
 
     def _note(self, record: Record) -> None:
         super()._note(record)
-        if isinstance(record, SideEnded) and self.world.state.sides.get(record.side).purpose == "advice":
+        if (
+            isinstance(record, SideEnded)
+            and self.world.state.side_builds.get(record.side).purpose == "advice"
+        ):
             self.world.referee.seen[f"advice {record.state}"] += 1

@@ -18,9 +18,11 @@ from tests.simulation.world import World
 from tollgate.base.config import Config, Queue, Repo
 from tollgate.base.config import Job as JobConfig
 from tollgate.base.errors import TollgateError
+from tollgate.core.appeals.proofs import DEADLY_REST_SECONDS
+from tollgate.core.health.hangs import FIXED_LIMIT_SECONDS, UNLEARNT
 from tollgate.core.model import ShardResult, Symptom
 from tollgate.core.records import MAIN, Planned, Record
-from tollgate.core.verdicts.hangs import FIXED_LIMIT_SECONDS, UNLEARNT
+from tollgate.lab.sim.attempts import Attempt
 from tollgate.lab.sim.workers import Job, Run
 from tollgate.lab.sim.world import Leader
 from tollgate.policy.registry import POLICIES
@@ -419,7 +421,7 @@ class Simulation:
         world.gate.requests.resume(world.now, every=True)
 
     def _drain(self) -> None:
-        world, last_progress = self.world, self.world.time
+        world, last_progress, has_rested = self.world, self.world.time, False
         for rounds in range(2 * CALM_ROUNDS):
             # Rebuilds of a confirmed hang each take a whole limit. Nothing else gets the second half.
             has_other_work = any(each.purpose != "rebuild" for each in world.state.live())
@@ -436,12 +438,31 @@ class Simulation:
             self._check_stall()
             if len(world.log) > index or self._workers.jobs:
                 last_progress = world.time
-            elif world.time - last_progress > PATIENCE_SECONDS:
-                break
+            elif world.time - last_progress > PATIENCE_SECONDS or (has_rested and self._may_proofs_rest()):
+                longest_rest = max(world.state.usual_run_seconds, DEADLY_REST_SECONDS)
+                if not (self._may_proofs_rest() and self._idle_until(last_progress + longest_rest)):
+                    break
+                has_rested = True
             world.time += CALM_ROUND_SECONDS
         raise AssertionError(
             f"the queue does not drain: {world.state.queue}, paused: {world.gate.pauses.reason}"
         )
+
+    def _may_proofs_rest(self) -> bool:
+        """Only pending verdicts are left, and each proof has had two builds lost or two controls fail."""
+        pending = self.world.referee.pending.open.values()
+        wasted = (
+            [each for each in (*verdict.tries, *verdict.controls) if _was_wasted(each)] for verdict in pending
+        )
+        return bool(pending) and not self.world.state.queue and all(len(each) >= 2 for each in wasted)
+
+    def _idle_until(self, end: float) -> bool:
+        """Wakes the gate only when it asks. Returns True, and stops the time, as soon as it plans a build."""
+        world = self.world
+        while world.time < end and not world.state.live_builds:
+            world.time = min(end, max(world.leader.wake_at or end, world.time + CALM_ROUND_SECONDS))
+            world.step()
+        return bool(world.state.live_builds)
 
     def _check_stall(self) -> None:
         """A head that has not moved for a few runs is named, unless a pause that has ended took that time."""
@@ -491,6 +512,13 @@ class Simulation:
         self.world.hear_workers()
         self.world.leader.tick(CALM_ROUND_SECONDS)
         self.world.report_pool()
+
+
+def _was_wasted(build: Attempt) -> bool:
+    is_of_proof = build.purpose in ("proof", "proof_control")
+    return is_of_proof and (
+        build.state == "lost" or (build.purpose, build.state) == ("proof_control", "failed")
+    )
 
 
 def simulate(seed: int, policy: str, kind: type[Simulation] = Simulation) -> Counter[str]:

@@ -14,7 +14,7 @@ from tollgate.core.state import State
 
 def check_one_by_one(before: State, intent: r.LandingIntended, gate: Gate) -> None:
     """The rules must allow each part once it is first in the queue. This uses `before` up."""
-    state, at, bar = before, intent.at, gate.planner.bar
+    state, at, bar = before, intent.at, gate.planner.verdict_context
     machines = bar.machines
     for part in intent.landing.parts:
         build = state.builds[part.build]
@@ -36,5 +36,5 @@ def check_foreseen(after: State, endings: Sequence[Change]) -> None:
     for ending in endings:
         real = after.changes[ending.id]
         differing = {name for name, value in asdict(ending).items() if value != getattr(real, name)}
-        # Nothing reads these once a change has ended, or has merged.
-        assert differing <= {"times_reached", *["needs"] * bool(real.merged_as)}, (real.id, differing)
+        # Nothing reads the needs of a change that has merged.
+        assert differing <= ({"needs"} if real.merged_as else set()), (real.id, differing)

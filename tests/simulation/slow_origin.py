@@ -6,7 +6,7 @@ from contextlib import suppress
 from tests.simulation.large_pool import LargePool
 from tests.simulation.origin import Patch
 from tests.simulation.shared_pushes import check_foreseen, check_one_by_one
-from tollgate.core.foreseen import foreseen_endings
+from tollgate.core.landing.endings import foreseen_endings
 from tollgate.core.records import LandingIntended, Record
 from tollgate.core.rules import RuleViolation
 
@@ -52,7 +52,7 @@ class SlowOrigin(LargePool):
                     world.hear_workers()
                     world.report_pool()
                 when = "after" if self._calm else "in"
-                is_amid = bool(world.recover().confirmed)
+                is_amid = bool(world.recover().confirmed_push)
                 world.referee.seen[f"died among a push's records {when} the storm"] += is_amid
 
     def _note(self, record: Record) -> None:

@@ -5,8 +5,8 @@ import random
 import pytest
 
 from tollgate.base.config import Queue
-from tollgate.core.giving_way import WHY
 from tollgate.core.model import LabelLimit
+from tollgate.core.progress.giving_way import WHY
 from tollgate.core.rules import LARGE_FROM
 from tollgate.lab.sim import Simulation, sim_config
 from tollgate.lab.workloads.tidy import Recipe

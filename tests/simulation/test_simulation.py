@@ -115,6 +115,14 @@ def test_every_pending_verdict_ends_though_leaders_die_before_its_confirmation(p
     assert min(seen[each] for each in landmarks) > SEEDS_PER_TEST / 20
 
 
+@pytest.mark.parametrize(
+    ("kind", "seed", "policy"),
+    [(ByPaths, 212, "hostile"), (JobEdits, 109, "scouted"), (Quarantines, 200, "wide")],
+)
+def test_a_proof_or_a_round_of_rebuilds_goes_on_after_a_long_rest(kind, seed, policy):
+    assert simulate(seed, policy, kind)
+
+
 @pytest.mark.parametrize("seed", [1030, 1436])
 def test_newer_builds_cannot_starve_the_head(seed):
     assert simulate(seed, "scouted")["landed"]

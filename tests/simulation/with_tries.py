@@ -1,7 +1,7 @@
 """The same storm and calm amid tries, most of them of queued commits, whose jobs give any result at all."""
 
 from tests.simulation.large_pool import LargePool
-from tollgate.core.sides.model import GAVE_WAY, SideRequest
+from tollgate.core.side_builds.model import GAVE_WAY, SideRequest
 from tollgate.lab.sim.workers import Run
 from tollgate.protocol.messages import StartTry
 
@@ -32,9 +32,11 @@ class WithTries(LargePool):
         chance, world = self._chance, self.world
         if self._keys and chance.random() < 0.7:
             commit = chance.choice(self._keys[-3:])[0] if chance.random() < 0.8 else self._write_patch().name
-            world.gate.sides.ask(world.now, SideRequest(purpose="try", commit=commit))
-        if world.state.sides.live and chance.random() < 0.1:
-            world.gate.sides.cancel(world.now, chance.choice([*world.state.sides.live]), "not wanted")
+            world.gate.side_builds.ask(world.now, SideRequest(purpose="try", commit=commit))
+        if world.state.side_builds.live and chance.random() < 0.1:
+            world.gate.side_builds.cancel(
+                world.now, chance.choice([*world.state.side_builds.live]), "not wanted"
+            )
         super()._approve()
 
     def _merge(self) -> None:

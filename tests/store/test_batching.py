@@ -8,11 +8,11 @@ import pytest
 from tests.coordinator.rig import until
 from tollgate.runtime.tasks import Background
 from tollgate.store import batching, fenced
+from tollgate.store.backend import rows_of
 from tollgate.store.batching import Batched, Batcher
 from tollgate.store.connect import open_backend
 from tollgate.store.fenced import FencedStore
 from tollgate.store.interface import Deposed, StoreUnavailable
-from tollgate.store.prefixed import rows_of
 
 GATES = [f"gate-{number}" for number in range(batching.WRITES_A_BATCH + 30)]
 

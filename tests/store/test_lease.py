@@ -4,8 +4,8 @@ import time
 import pytest
 
 from tests.store.rig import eventually, lead
+from tollgate.coordinator.leadership.lease import RENEWALS_PER_LEASE, keep_lease
 from tollgate.store.interface import Deposed, StoreUnavailable, Term
-from tollgate.store.lease import RENEWALS_PER_LEASE, keep_lease
 
 
 async def test_renewals_do_not_wait_for_answers_nor_pile_up():

@@ -8,12 +8,12 @@ import pytest
 
 from tests.store.rig import lead, read_all
 from tollgate.base.errors import Conflict, TollgateError
+from tollgate.coordinator.leadership.lease import keep_lease
 from tollgate.store import backup, layout
 from tollgate.store.backend import EVERY_KEY, MAX_VALUE_BYTES, Write
 from tollgate.store.connect import open_backend
 from tollgate.store.fenced import FencedStore
 from tollgate.store.interface import Deposed, StoreUnavailable
-from tollgate.store.lease import keep_lease
 
 LEASE_SECONDS = 0.1
 

@@ -19,9 +19,9 @@ from tollgate.base.config import Config, Job, Queue, Repo
 from tollgate.core.model import Build, Change, Outcome
 from tollgate.core.planner import Planner
 from tollgate.core.policy import MakePolicy
+from tollgate.core.proof import controls
+from tollgate.core.proof.full_proof import MOST_FAILURES
 from tollgate.core.records import Record, record_decoder
-from tollgate.core.verdicts import controls
-from tollgate.core.verdicts.proof import MOST_FAILURES
 from tollgate.lab.sim.workers import Run
 from tollgate.policy.registry import POLICIES
 

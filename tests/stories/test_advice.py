@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from tests.stories.story import Story
 from tollgate.base.config import Job
-from tollgate.core.sides import advisor
-from tollgate.core.sides.advice import advice_on
+from tollgate.core.side_builds import lifecycle
+from tollgate.core.side_builds.advice import advice_on
 
 TEST, LINT = Job(command="test", shards=2), Job(name="lint", command="lint", voting=False)
 
@@ -15,7 +15,7 @@ def advice(gate: Story, name: str) -> list[tuple[str, str]]:
 
 
 def lint_ends(gate: Story, name: str, outcome: str, test: str | None = None) -> None:
-    side = gate.world.state.sides.live[gate.change(name).advice[0].side]
+    side = gate.world.state.side_builds.live[gate.change(name).advice[0].side]
     gate.world.merge_side_build(side.id)
     gate.settle()
     gate.shard_ends(gate.workers.history[side.run.id][0], 0, outcome, test)
@@ -31,7 +31,7 @@ def test_a_change_lands_without_waiting_for_it_and_keeps_its_later_result(begin,
     gate.world.archive_ended(100)
     gate.fail_over()
     assert advice(gate, "A") == [("lint", "waiting")]
-    assert [side.onto for side in gate.world.state.sides.live.values()] == [main]
+    assert [side.onto for side in gate.world.state.side_builds.live.values()] == [main]
     lint_ends(gate, "A", "failed", "too_long")
     gate.world.archive_ended(100)
     gate.settle()
@@ -67,7 +67,7 @@ def test_a_withdrawal_cancels_it(begin):
 def test_one_that_the_diff_does_not_call_for_is_not_shown(begin):
     gate = begin(jobs=(LINT, TEST))
     gate.approve("A")
-    gate.world.gate.sides.assembled(gate.world.now, gate.change("A").advice[0].side, "main", "tree", [])
+    gate.world.gate.side_builds.assembled(gate.world.now, gate.change("A").advice[0].side, "main", "tree", [])
     assert advice(gate, "A") == []
     gate.play()
 
@@ -81,7 +81,7 @@ def test_a_job_that_is_added_runs_for_the_changes_that_are_queued(begin):
 
 
 def test_a_pool_with_no_spare_workers_keeps_only_so_many_waiting(begin, monkeypatch):
-    monkeypatch.setattr(advisor, "MOST_WAITING", 2)
+    monkeypatch.setattr(lifecycle, "MOST_WAITING", 2)
     gate = begin(jobs=(LINT, TEST))
     gate.approve("A", "B", "C")
     gate.play(rounds=1)

@@ -5,13 +5,14 @@ from unittest import mock
 import pytest
 
 from tests.stories.test_proposals import candidate, reject, start, withdraw_the_rest
-from tollgate.core import diffs, rules
+from tollgate.core import rules
 from tollgate.core.model import Base, Symptom
 from tollgate.core.policy import Idle
+from tollgate.core.proof import controls, full_proof
+from tollgate.core.proof.control_planner import EARLY_ROUNDS, RETRY_SECONDS
+from tollgate.core.proof.four_steps import Proof
 from tollgate.core.records import MAIN
-from tollgate.core.verdicts import controls, proof
-from tollgate.core.verdicts.control_planner import EARLY_ROUNDS, RETRY_SECONDS
-from tollgate.core.verdicts.order import Order
+from tollgate.core.selection import diffs
 
 
 @pytest.fixture
@@ -53,13 +54,13 @@ def control(gate, names, base=None):
 
 
 def verdict(gate, names):
-    return rules.verdict(gate.world.state, candidate(gate, names), rules.Bar(4))
+    return rules.verdict(gate.world.state, candidate(gate, names), rules.VerdictContext(4))
 
 
 def is_in_order(gate, names):
     """Whether it meets the one rule, whatever the number of its failures."""
-    order = Order.of(gate.world.state, candidate(gate, names))
-    return any(order.last_control(each.deciding) for each in order.repeats(order.failures))
+    proof = Proof.of(gate.world.state, candidate(gate, names))
+    return any(proof.last_control(each.deciding) for each in proof.repeats(proof.failures))
 
 
 @pytest.mark.parametrize(
@@ -260,7 +261,7 @@ def test_so_does_a_job_that_hangs_now_and_then(gate, struck):
         ends(gate, control(gate, "AB"))
         ends(gate, start(gate, "AB"), "timeout")
         ends(gate, control(gate, "AB"))
-        return rules.verdict(gate.world.state, candidate(gate, "AB"), rules.Bar(1))
+        return rules.verdict(gate.world.state, candidate(gate, "AB"), rules.VerdictContext(1))
 
     assert next(count for count in range(1, 20) if hangs_again()) >= 6
 
@@ -284,7 +285,7 @@ def test_so_does_one_that_has_often_failed_good_trees(gate):
         gate.wait(1)
         ends(gate, start(gate, "C", "scout"), outcome, "coin")
     ends(gate, start(gate, "AB"), "failed", "coin")
-    assert 8 < failures_to_convict(gate, "AB", "coin") <= proof.UNSTEADY
+    assert 8 < failures_to_convict(gate, "AB", "coin") <= full_proof.UNSTEADY
 
 
 @pytest.mark.confirm_first
@@ -340,7 +341,7 @@ def test_a_control_that_fails_after_its_copy_has_passed_casts_no_doubt(gate):
     narrow, *_, widest = (each for each in gate.builds("-A") if each.live)
     ends(gate, widest)
     assert fail(gate, narrow).state == "failed"
-    assert not gate.world.state.doubt.failing
+    assert not gate.world.state.main_trouble.failing
 
 
 def test_a_pass_of_bare_main_does_not_clear_the_tests_of_its_landings(gate):
@@ -356,4 +357,4 @@ def test_a_pass_of_bare_main_does_not_clear_the_tests_of_its_landings(gate):
     bare = gate.planner.start(state.root, "main", 0, "its diff is empty")
     gate.settle()
     ends(gate, bare)
-    assert MAIN in state.doubt.failing
+    assert MAIN in state.main_trouble.failing

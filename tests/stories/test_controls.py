@@ -4,9 +4,9 @@ import pytest
 
 from tests.stories.test_proposals import start, withdraw_the_rest
 from tollgate.core import records as r
+from tollgate.core.health.main_watch import likely_fix
 from tollgate.core.policy import Idle
-from tollgate.core.verdicts.control_planner import RETRY_SECONDS
-from tollgate.core.verdicts.main_health import likely_fix
+from tollgate.core.proof.control_planner import RETRY_SECONDS
 
 any_job = pytest.mark.parametrize("selective", [False, True])
 

@@ -53,11 +53,11 @@ def test_a_new_leader_cancels_the_rest(voided):
 
 def test_a_trial_with_no_news_is_worked_out_again_only_after_a_while(monkeypatch):
     monkeypatch.setattr(planner, "RESTS_FROM", 1)
-    gate, looks, trial = TimedStory(Idle), [], planner.Trial
+    gate, looks, trial = TimedStory(Idle), [], planner.FullProofPlanner
     gate.approve("B", effect="breaks")
     gate.starts("B")
     gate.until_on_trial("B")
-    monkeypatch.setattr(planner, "Trial", lambda *given: looks.append(1) or trial(*given))
+    monkeypatch.setattr(planner, "FullProofPlanner", lambda *given: looks.append(1) or trial(*given))
     gate.world.step()
     assert not looks
     gate.world.time += 0.05 * RUN

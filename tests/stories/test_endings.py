@@ -2,7 +2,9 @@
 
 import pytest
 
+from tests.stories.story import Story
 from tests.stories.timed import HUNG_AT, LARGE, SHARDS, TimedStory
+from tollgate.core.losses.lost_builds import proven_machines
 from tollgate.core.model import Symptom
 
 
@@ -142,3 +144,16 @@ def test_a_change_that_always_hangs_ends_within_three_hangs_in_a_pool_of_one_bui
             gate.shard_ends(gate.run("A"), 0, "timeout")
             hangs += 1
     assert hangs <= 3
+
+
+def test_a_machine_that_has_aborted_a_build_is_proven_only_by_a_whole_pass():
+    gate = Story(machines=1)
+    gate.approve("A")
+    gate.aborts(first := gate.run("A"))
+    state, later = gate.world.state, gate.run("A")
+    aborted = [state.builds[first.build]]
+    gate.shard_ends(later, 0, "passed")
+    assert not proven_machines(state, aborted)
+    gate.pause()
+    gate.shard_ends(later, 1, "passed")
+    assert proven_machines(state, aborted) == {aborted[0].aborted_on}

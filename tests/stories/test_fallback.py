@@ -2,7 +2,7 @@
 
 import pytest
 
-from tollgate.core.fallback import MOST_RUNS
+from tollgate.core.progress.fallback import MOST_RUNS
 from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.policy import Scouted
 

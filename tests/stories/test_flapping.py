@@ -2,7 +2,7 @@
 
 from tests.stories.timed import RUN, SHARDS, TimedStory
 from tollgate.core import records as r
-from tollgate.core.verdicts import proof
+from tollgate.core.proof import full_proof
 
 
 class Flapping(TimedStory):
@@ -45,7 +45,7 @@ def test_an_outage_begins_the_counts_of_a_proof_anew():
     gate.approve(*"DEF")
     seen_at = gate.has_a_bad_spell()
     gate.until_b_is("confirmed")
-    assert sum(each.started_index > seen_at for each in gate.failures) >= proof.FAILURES
+    assert sum(each.started_index > seen_at for each in gate.failures) >= full_proof.FAILURES
 
 
 def test_a_tree_that_an_outage_has_struck_takes_a_longer_proof_after_its_verdict():
@@ -53,7 +53,7 @@ def test_a_tree_that_an_outage_has_struck_takes_a_longer_proof_after_its_verdict
     gate.has_a_bad_spell()
     gate.until_b_is("pending")
     gate.until_b_is("confirmed")
-    assert len(gate.failures) >= proof.UNSTEADY
+    assert len(gate.failures) >= full_proof.UNSTEADY
 
 
 def test_a_small_pool_runs_copies_of_the_first_control_for_a_long_queue():

@@ -5,7 +5,7 @@ import pytest
 from tests.stories.story import Story
 from tests.stories.timed import FAILS_AT, LARGE, RUN, SHARDS, SMALL, TICK, TimedStory
 from tollgate.core.policy import Idle
-from tollgate.core.verdicts.proof import FAILURES, MOST_PASSES, PASSES
+from tollgate.core.proof.full_proof import FAILURES, MOST_PASSES, PASSES
 
 
 def busy_gate(policy: str = "classic") -> TimedStory:

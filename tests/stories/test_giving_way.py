@@ -2,7 +2,7 @@
 
 import pytest
 
-from tollgate.core.giving_way import most_speculative
+from tollgate.core.progress.giving_way import most_speculative
 
 
 @pytest.mark.parametrize(("workers", "names"), [(1, "C"), (3, "CB"), (99, "CB")])

@@ -3,9 +3,9 @@
 import pytest
 
 from tests.stories.timed import HUNG_AT, RUN, SHARDS, TimedStory
+from tollgate.core.health.main_watch import FRESH_TEST
 from tollgate.core.model import Build
 from tollgate.core.records import Planned
-from tollgate.core.verdicts.main_health import FRESH_TEST
 from tollgate.lab.sim.workers import Job
 
 
@@ -26,7 +26,7 @@ def after_an_outage(policy: str, builds: int, *, is_red: bool) -> HangingStory:
     gate = HangingStory(policy, workers=builds * SHARDS)
     gate.outage = range(1_000_000)
     gate.approve("A")
-    gate.until(lambda: gate.paused if is_red else gate.world.state.doubt.failing, runs=40)
+    gate.until(lambda: gate.paused if is_red else gate.world.state.main_trouble.failing, runs=40)
     gate.main_is_patient = True
     gate.goes_on(4 * HUNG_AT)
     gate.outage = range(gate.world.state.next_build)
@@ -52,7 +52,7 @@ def in_an_outage() -> LimitedStory:
     gate = LimitedStory("classic", workers=SHARDS)
     gate.outage = range(1_000_000)
     gate.approve("A")
-    gate.until(lambda: gate.world.state.doubt.failing)
+    gate.until(lambda: gate.world.state.main_trouble.failing)
     return gate
 
 

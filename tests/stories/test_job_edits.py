@@ -187,10 +187,10 @@ def test_a_job_that_an_edit_leaves_alone_keeps_its_limit_for_hangs(begin):
     for job in gate.workers.jobs:
         gate.world.end(job, "passed", silence=3)
     gate.settle()
-    learnt = gate.world.state.passes[1]
+    learnt = gate.world.state.recent_passes[1]
     queue_edit(gate, jobs(kept=1, new=1))
     gate.play()
-    assert gate.world.state.passes == {0: learnt}
+    assert gate.world.state.recent_passes == {0: learnt}
 
 
 def test_a_second_edit_passes_the_first_ones_jobs_or_mains_once_that_is_withdrawn(gate):

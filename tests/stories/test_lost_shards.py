@@ -3,10 +3,10 @@
 import pytest
 
 from tests.stories.story import Story
+from tollgate.core.losses.lost_builds import DEADLY_LOSSES
 from tollgate.core.model import Seat, Symptom
+from tollgate.core.progress.trend import worker_seconds
 from tollgate.core.records import ShardMoved
-from tollgate.core.trend import worker_seconds
-from tollgate.core.verdicts.lost_builds import DEADLY_LOSSES
 from tollgate.lab.sim.attempts import Breach
 
 SPARE = Seat("spare", "elsewhere")

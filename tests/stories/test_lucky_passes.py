@@ -4,10 +4,9 @@ import pytest
 
 from tests.stories.story import Story
 from tests.stories.timed import HUNG_AT, LARGE, RUN, SHARDS, TimedStory
-from tollgate.core.model import Build
+from tollgate.core.model import MOST_PASSES, Build
 from tollgate.core.policy import Idle
 from tollgate.core.state import State
-from tollgate.core.verdicts.passes_owed import MOST_PASSES
 from tollgate.lab.sim.attempts import Breach
 
 DAY = 24 * 3600
@@ -60,7 +59,7 @@ def test_only_a_known_flake_is_made_up_for_by_one_pass(kind, outcome, test, owed
     gate.world.state.flaky_tests["known"] = 1
     tree = ends(gate, "B", outcome, test, kind)
     assert next(n for n in range(1, 9) if gate.world.state.passed(ends(gate, "B", "passed"))) == owed
-    assert not gate.world.state.is_outvoted(tree)
+    assert not gate.world.state.lacks_passes(tree)
 
 
 def test_one_pass_does_not_make_a_known_flake_of_its_own_trees_failure():

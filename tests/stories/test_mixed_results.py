@@ -4,8 +4,8 @@ import pytest
 
 from tests.stories.story import Story
 from tests.stories.timed import HUNG_AT, LARGE, RUN, SHARDS, TimedStory
+from tollgate.core.health.main_watch import likely_fix
 from tollgate.core.policy import Idle
-from tollgate.core.verdicts.main_health import likely_fix
 
 
 def is_of_b(gate: TimedStory, build) -> bool:

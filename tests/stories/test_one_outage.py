@@ -122,6 +122,8 @@ def test_one_whose_new_test_alone_needs_the_service_fails_and_then_returns_and_l
     gate.is_down = lambda build: build.kind != "main" and gate.age < runs * RUN
     gate.approve("A", pull=True)
     gate.finish()
-    assert "No control can run a test that this change adds" in gate.change("A").evidence[-1]
+    assert (
+        "If this change adds the test that failed, no control could run it" in gate.change("A").evidence[-1]
+    )
     gate.hears_appeals_in_time()
     assert gate.change("A").confirmation == "overturned" and gate.commits == ["Z", "A"]

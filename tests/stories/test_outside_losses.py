@@ -4,7 +4,7 @@ import pytest
 
 from tests.stories.test_preemption import RUN_SECONDS, land, lose
 from tests.stories.timed import TimedStory
-from tollgate.core.verdicts.lost_builds import DEADLY_LOSSES
+from tollgate.core.losses.lost_builds import DEADLY_LOSSES
 
 
 @pytest.fixture

@@ -5,8 +5,8 @@ import pytest
 from tests.stories.story import Story
 from tollgate.base.config import Job
 from tollgate.core.model import Focus
-from tollgate.core.scopes import Called
-from tollgate.core.verdicts import controls
+from tollgate.core.proof import controls
+from tollgate.core.selection.scopes import Called
 
 
 def job(name: str, **more) -> Job:

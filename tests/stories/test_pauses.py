@@ -9,17 +9,16 @@ from msgspec.structs import replace
 
 from tollgate.base.config import Job
 from tollgate.base.errors import Conflict
-from tollgate.coordinator.restore.orders import catching_up, lack_something, orders_of
+from tollgate.coordinator.restore.admin_commands import catching_up, lack_something, orders_of
 from tollgate.coordinator.storage.snapshots import apply_stored
 from tollgate.core import records as r
 from tollgate.core.apply import apply
-from tollgate.core.limits import MOST_PAUSES
-from tollgate.core.model import PauseKind
-from tollgate.core.pause_wording import SENTENCES
-from tollgate.core.pauses import STOPS
+from tollgate.core.health.main_watch import likely_fix
+from tollgate.core.model import MOST_PAUSES, PauseKind
+from tollgate.core.pausing.pauses import STOPS
+from tollgate.core.pausing.wording import SENTENCES
 from tollgate.core.planner import Planner
 from tollgate.core.requests import LandingUnderWay
-from tollgate.core.verdicts.main_health import likely_fix
 from tollgate.git.origin.fence import Promotion
 from tollgate.policy import fix_search
 

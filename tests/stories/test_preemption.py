@@ -3,7 +3,7 @@
 import pytest
 
 from tests.simulation.spot import POOLS, SpotDay
-from tollgate.core.verdicts.lost_builds import DEADLY_LOSSES
+from tollgate.core.losses.lost_builds import DEADLY_LOSSES
 
 RUN_SECONDS = 2100
 

@@ -4,13 +4,14 @@ import pytest
 
 from tests.stories.story import Story
 from tollgate.base.config import Job
-from tollgate.core import apply, ledger, rules, stalls
+from tollgate.core import apply, ledger, rules
 from tollgate.core import records as r
+from tollgate.core.health import main_watch
+from tollgate.core.health.hangs import UNLEARNT
 from tollgate.core.ledger import BrokenInvariant
+from tollgate.core.losses.lost_builds import DEADLY_LOSSES
+from tollgate.core.progress import stalls
 from tollgate.core.state import State
-from tollgate.core.verdicts import main_health
-from tollgate.core.verdicts.hangs import UNLEARNT
-from tollgate.core.verdicts.lost_builds import DEADLY_LOSSES
 from tollgate.policy.classic import Classic
 
 
@@ -245,7 +246,7 @@ def test_the_limit_is_learnt_from_passes_and_outlives_the_leader_but_not_the_job
     gate.fail_over()
     limit = gate.world.gate.hang_limit(0)
     assert limit.length == 3600 and 50 < limit.silence < 250
-    assert 1000 < gate.world.state.passes[0].limit.length < 1500
+    assert 1000 < gate.world.state.recent_passes[0].limit.length < 1500
     gate.approve("B")
     assert {job.held.limit for job in gate.workers.jobs} == {limit}
     gate.fail_over(jobs=(type(gate.world.config.jobs[0])(command="slower", shards=2),))
@@ -358,7 +359,7 @@ def apply_badly(state, record):
 
 @pytest.mark.parametrize("policy", [Classic, Forgiving])
 @pytest.mark.parametrize(
-    "bug", [(ledger, "apply", apply_badly), (rules, "check_start", fail), (main_health, "watch_main", fail)]
+    "bug", [(ledger, "apply", apply_badly), (rules, "check_start", fail), (main_watch, "watch_main", fail)]
 )
 def test_an_error_in_the_core_ends_the_term_and_the_next_leader_goes_on(monkeypatch, policy, bug):
     gate = Story(policy)

@@ -4,10 +4,10 @@ import pytest
 
 from tests.stories.story import Story
 from tollgate.core import rules
+from tollgate.core.losses.lost_builds import DEADLY_LOSSES
 from tollgate.core.model import MAX_SYMPTOMS, ShardResult, Symptom
 from tollgate.core.policy import Idle
 from tollgate.core.rules import RuleViolation
-from tollgate.core.verdicts.lost_builds import DEADLY_LOSSES
 
 
 @pytest.fixture
@@ -68,7 +68,7 @@ def land(gate, *builds):
 
 def reject(gate, build):
     gate.world.read_main()
-    gate.planner.begin_pass(main_is_fresh=True)
+    gate.planner.begin_planning(main_is_fresh=True)
     rejected = gate.planner.reject(build)
     gate.settle()
     return rejected
@@ -92,6 +92,13 @@ def test_a_carried_change_that_is_still_building_frees_its_workers(gate):
 def test_a_pass_carries_no_more_than_max_carry(gate):
     with pytest.raises(RuleViolation, match="too many changes"):
         land(gate, passed(gate, "ABC"))
+
+
+def test_a_pass_carries_no_tree_that_has_not_made_up_for_its_failures(gate):
+    flaked(gate, "A")
+    flaked(gate, "A")
+    with pytest.raises(RuleViolation, match="too few passes"):
+        land(gate, passed(gate, "AB"))
 
 
 @pytest.mark.parametrize("settings", [{"max_carry": 1}, {"repo": {"merge_method": "squash"}}])
@@ -161,7 +168,7 @@ def test_nothing_else_is_decided_while_a_push_is_in_doubt(gate):
     assert not land(gate, first)
     assert not reject(gate, failure)
     with pytest.raises(RuleViolation, match="under way"):
-        rules.landing_parts(gate.world.state, [first], 1, rules.Bar(4, capacity=1))
+        rules.landing_parts(gate.world.state, [first], 1, rules.VerdictContext(4, capacity=1))
     with pytest.raises(RuleViolation, match="under way"):
         rules.check_rejection(gate.world.state, failure, machines=4)
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from tests.stories.story import Story
 from tollgate.base.config import Ci, Config, Job, Repo
 from tollgate.core.apply import apply
-from tollgate.core.pauses import Pauses
+from tollgate.core.pausing.pauses import Pauses
 from tollgate.core.records import FORMAT, Elected
 from tollgate.core.state import State
 from tollgate.migrate.term import begin_format

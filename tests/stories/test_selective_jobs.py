@@ -6,11 +6,11 @@ import pytest
 
 from tests.stories.test_proposals import land, passed, start, withdraw_the_rest
 from tollgate.base.config import Config
-from tollgate.core import diffs
 from tollgate.core.model import Symptom
 from tollgate.core.policy import Idle
+from tollgate.core.proof.control_planner import RETRY_SECONDS
 from tollgate.core.rules import RuleViolation
-from tollgate.core.verdicts.control_planner import RETRY_SECONDS
+from tollgate.core.selection import diffs
 
 
 def test_a_change_that_breaks_the_tests_of_one_ahead_does_not_land_once_that_has(begin, policy):

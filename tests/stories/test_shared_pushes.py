@@ -117,7 +117,7 @@ def test_a_new_leader_writes_whichever_records_of_the_push_are_missing(gate, sto
     world.step(keep=lambda _: stored)
     gate.fail_over(repo=Repo(url="origin", dry_run=dry_run))
     gate.expect(merged="ABC", failed="XYWV")
-    assert len(gate.records(r.Rejected)) == 4 and not world.state.confirmed
+    assert len(gate.records(r.Rejected)) == 4 and not world.state.confirmed_push
     assert all(gate.change(name).evidence for name in "XYW")
     world.check_audit()
 

@@ -9,9 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.stories.timed import FAILS_AT, RUN, SHARDS, SMALL, TimedStory
-from tollgate.core import diffs
 from tollgate.core.model import Build, Symptom
 from tollgate.core.policy import Idle
+from tollgate.core.selection import diffs
 
 # When each build of B's tree starts. The last one fails after the first control has passed.
 BUILDS_AT, CONTROLS_AT = (0, 0, 4, 4, 8, 8, 12, 70), (0, 4)
@@ -27,8 +27,9 @@ def begin(*, pull=False, **settings):
 
 def starts_control(gate, names="AB"):
     gate.planner.controls.start_round(gate.tree(names), 0, 1)
+    control = gate.world.state.builds[gate.world.state.next_build - 1]
     gate.settle()
-    return gate.world.state.builds[gate.world.state.next_build - 1]
+    return control
 
 
 def is_met(gate, builds_at=BUILDS_AT, controls_at=CONTROLS_AT, *, behind="AC", until=RUN + 14):
@@ -51,7 +52,7 @@ def test_eight_failures_among_two_passed_controls_give_a_pending_verdict():
     assert is_met(gate)
     gate.lands("A")
     gate.world.read_main()
-    gate.planner.begin_pass(main_is_fresh=True)
+    gate.planner.begin_planning(main_is_fresh=True)
     assert gate.planner.reject(gate.planner.failures(gate.tree("B"))[0])
     gate.settle()
     assert gate.verdict("B").is_pending and gate.change("B").confirmation == "pending"

@@ -11,8 +11,8 @@ import pytest
 from tests.stories import timed
 from tests.stories.timed import HUNG_AT, RUN, TimedStory
 from tollgate.core.policy import Idle
-from tollgate.core.verdicts import controls, short_starts
-from tollgate.core.verdicts.short import FAILURES, holds_up_a_pass
+from tollgate.core.proof import controls, early_planner
+from tollgate.core.proof.early_verdict import FAILURES, holds_up_a_pass
 
 
 def begin(effect="breaks", *, named=True):
@@ -57,7 +57,7 @@ def test_spare_controls_make_up_for_two_that_straggle(copies, is_delayed):
 
 @pytest.mark.parametrize(("long_from", "is_delayed"), [(1, False), (500, True)])
 def test_a_long_queue_gets_those_spare_controls_whatever_the_policy_asks(monkeypatch, long_from, is_delayed):
-    monkeypatch.setattr(short_starts, "MORE_CONTROLS_AT", (long_from,))
+    monkeypatch.setattr(early_planner, "MORE_CONTROLS_AT", (long_from,))
     gate = suspected(copies=1)
     gate.is_slow = lambda build: build in controls.of(gate.world.state, gate.tree("AB"))[:2]
     assert (runs_until_proven(gate) > 1.15) == is_delayed
@@ -69,10 +69,10 @@ def test_a_long_queue_gets_those_spare_controls_whatever_the_policy_asks(monkeyp
 def test_a_hang_ahead_of_a_long_queue_can_lose_a_third_of_its_builds(
     monkeypatch, long_from, has_late_builds, is_delayed
 ):
-    monkeypatch.setattr(short_starts, "MORE_CONTROLS_AT", (long_from,))
+    monkeypatch.setattr(early_planner, "MORE_CONTROLS_AT", (long_from,))
     # Late builds serve as spares too.
     if not has_late_builds:
-        monkeypatch.setattr(short_starts, "WORTH_A_BUILD", math.inf)
+        monkeypatch.setattr(early_planner, "WORTH_A_BUILD", math.inf)
     gate = suspected(copies=3, effect="hangs")
     gate.goes_on(HUNG_AT - 10)
     for build in gate.builds("ZAB")[:5]:

@@ -9,8 +9,8 @@ from tollgate.core.apply import apply
 from tollgate.core.effects import Dispatch, PrepareSide, Release
 from tollgate.core.gate import Gate
 from tollgate.core.model import Seat, ShardResult, Symptom
-from tollgate.core.sides import sides
-from tollgate.core.sides.model import GAVE_WAY, KEPT_SHARDS, KEPT_SIDES, SideRequest
+from tollgate.core.side_builds import lifecycle
+from tollgate.core.side_builds.model import GAVE_WAY, KEPT_SHARDS, KEPT_SIDES, SideRequest
 from tollgate.core.state import State
 from tollgate.policy.registry import POLICIES
 
@@ -22,7 +22,7 @@ def copy_of(state):
     return msgspec.json.decode(msgspec.json.encode(state), type=State)
 
 
-class Aside:
+class SideBuildRun:
     """A gate with A and B queued and running."""
 
     def __init__(self):
@@ -45,11 +45,11 @@ class Aside:
         return ready.effects
 
     def ask(self, purpose="try"):
-        return self.gate.sides.ask(self.now, SideRequest(purpose=purpose, commit="c" * 40))
+        return self.gate.side_builds.ask(self.now, SideRequest(purpose=purpose, commit="c" * 40))
 
     def start(self, side, tree="tree"):
         assert PrepareSide(side.id) in self.step()
-        self.gate.sides.assembled(self.now, side.id, self.state.main, tree, JOBS)
+        self.gate.side_builds.assembled(self.now, side.id, self.state.main, tree, JOBS)
         [dispatch] = self.step()
         assert isinstance(dispatch, Dispatch)
         assert self.gate.build_started(self.now, dispatch.build, SEATS)
@@ -62,11 +62,11 @@ class Aside:
 
 @pytest.fixture
 def aside():
-    yield (aside := Aside())
+    yield (aside := SideBuildRun())
     aside.step()
     for record in aside.records:
         apply(aside.first, record)
-    assert aside.first.sides == aside.state.sides
+    assert aside.first.side_builds == aside.state.side_builds
 
 
 @pytest.mark.parametrize("outcome", ["passed", "failed", "timeout"])
@@ -81,7 +81,7 @@ def test_no_result_changes_anything_else_even_on_the_first_changes_own_tree(asid
         assert side.state == ("passed" if outcome == "passed" else "failed")
     after = copy_of(aside.state)
     changed = {name for name in State.__struct_fields__ if getattr(before, name) != getattr(after, name)}
-    assert changed == {"index", "next_build", "sides"}
+    assert changed == {"index", "next_build", "side_builds"}
 
 
 def test_every_shard_runs_to_its_end(aside):
@@ -90,7 +90,8 @@ def test_every_shard_runs_to_its_end(aside):
     assert side.state == "running"
     aside.ends(run, 1)
     assert (side.state, side.reason) == ("failed", "tests")
-    assert [each.outcome for job in ("unit", "lint") for each in side.results_of(job)] == ["failed", "passed"]
+    outcomes = [(side.shard_jobs[each.shard], each.outcome) for each in side.run.results]
+    assert outcomes == [("unit", "failed"), ("lint", "passed")]
 
 
 def test_a_result_counts_only_once_and_only_for_its_tree(aside):
@@ -118,7 +119,7 @@ def test_one_that_gives_way_runs_again_however_often_and_its_old_runs_count_for_
 
 def test_one_that_keeps_being_lost_ends(aside):
     side = aside.ask()
-    for _ in range(sides.MOST_LOSSES):
+    for _ in range(lifecycle.MOST_LOSSES):
         aside.gate.build_lost(aside.now, aside.start(side), "worker w0 went away", "m")
     assert (side.state, aside.state.pauses) == ("lost", [])
     assert "worker w0 went away" in side.note
@@ -129,7 +130,7 @@ def test_a_new_leader_keeps_a_running_one_and_plans_a_waiting_one_anew(aside):
     aside.ends(run, 0)
     waiting = aside.ask()
     aside.step()
-    aside.gate.sides.assembled(aside.now, waiting.id, aside.state.main, "tree", JOBS)
+    aside.gate.side_builds.assembled(aside.now, waiting.id, aside.state.main, "tree", JOBS)
     aside.step()
     assert PrepareSide(waiting.id) in aside.lead()
     aside.ends(run, 1)
@@ -139,22 +140,24 @@ def test_a_new_leader_keeps_a_running_one_and_plans_a_waiting_one_anew(aside):
 def test_one_that_finds_no_workers_for_a_day_ends(aside):
     side = aside.ask()
     aside.step()
-    aside.now += sides.LONGEST_WAIT_SECONDS + 1
+    aside.now += lifecycle.LONGEST_WAIT_SECONDS + 1
     aside.step()
     assert side.state == "cancelled"
 
 
 def test_only_the_latest_are_kept_and_advice_crowds_no_try_out(aside):
-    aside.gate.sides.cancel(aside.now, (first := aside.ask()).id, "not wanted")
+    aside.gate.side_builds.cancel(aside.now, (first := aside.ask()).id, "not wanted")
     for _ in range(KEPT_SIDES + 10):
-        aside.gate.sides.cancel(aside.now, aside.ask("advice").id, "not wanted")
-    table = aside.state.sides
+        aside.gate.side_builds.cancel(aside.now, aside.ask("advice").id, "not wanted")
+    table = aside.state.side_builds
     assert (table.having("try"), len(table.having("advice"))) == ([first], KEPT_SIDES)
 
 
 def test_fewer_are_kept_if_they_have_many_shards(aside):
     for _ in range(60):
         side = aside.ask()
-        aside.gate.sides.assembled(aside.now, side.id, aside.state.main, "t", [Job(command="x", shards=200)])
-        aside.gate.sides.cancel(aside.now, side.id, "not wanted")
-    assert len(aside.state.sides.ended) == KEPT_SHARDS // 200
+        aside.gate.side_builds.assembled(
+            aside.now, side.id, aside.state.main, "t", [Job(command="x", shards=200)]
+        )
+        aside.gate.side_builds.cancel(aside.now, side.id, "not wanted")
+    assert len(aside.state.side_builds.ended) == KEPT_SHARDS // 200

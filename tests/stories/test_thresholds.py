@@ -72,7 +72,7 @@ def test_apply_takes_every_tunable_number_from_the_record():
     assert {name: numbers[name] for name in numbers.keys() - WITHOUT_EFFECT} == OF_THE_FORMAT
 
 
-def test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day():
+def test_a_term_that_recorded_no_numbers_always_gets_the_same():
     elected = record_decoder.decode(b'{"type": "elected", "at": 0, "epoch": 1, "leader": "a", "format": 4}')
     assert elected.thresholds == State().thresholds
     assert asdict(elected.thresholds) == {
@@ -84,8 +84,8 @@ def test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day():
         "outage_failures": 6,
         "outage_further_factor": 1.25,
         "outage_neighbours": 5000,
-        "most_guessed_excuses": 0,
-        "early_failures": 0,
+        "most_guessed_excuses": 24,
+        "early_failures": 3,
         "early_within": 0.15,
         "longest_outage": 0.5,
         "outage_margin": 0.01,
@@ -94,11 +94,9 @@ def test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day():
         "run_time_weight": 0.1,
         "remembered_flaky_tests": 500,
         "remembered_timeouts": 100,
-        "whole_results": False,
-        "outvoted_from": 0,
-        "passes_per_failure": 1,
+        "passes_per_failure": 2,
         "forgiven_failures": 4,
-        "long_pass_seconds": 0,
+        "long_pass_seconds": 7200,
         "assumed_run_seconds": 1200,
         "least_run_seconds": 30,
         "passes_to_overturn": 0,

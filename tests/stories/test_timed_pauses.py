@@ -4,7 +4,7 @@ import pytest
 
 from tollgate.base.errors import Conflict
 from tollgate.core import records as r
-from tollgate.core.limits import MOST_PAUSES
+from tollgate.core.model import MOST_PAUSES
 
 
 def freeze(gate, start=None, until=None, reason="freeze"):

@@ -1,4 +1,4 @@
-"""Open bugs of the plain proof, in a pool of one build. See docs/known-issues.md."""
+"""Open bugs of the plain proof, in a pool of one build. See docs/reference/known-issues.md."""
 
 from collections.abc import Callable
 
@@ -7,7 +7,7 @@ import pytest
 from tests.stories.timed import HUNG_AT, SHARDS, TimedStory
 from tollgate.core.model import Build
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/reference/known-issues.md")
 
 
 def every_third(*, of_main: bool) -> Callable[[Build], bool]:

@@ -1,7 +1,7 @@
 """The usual run sets the gaps between a proof's builds, and the times of a verdict's rebuilds."""
 
+from tollgate.core.progress.trend import Trend
 from tollgate.core.thresholds import Thresholds
-from tollgate.core.trend import Trend
 
 
 def test_a_run_is_assumed_only_until_one_has_passed_however_quickly():

@@ -24,7 +24,7 @@ def is_ever_proven(gate, *, within):
 def reject(gate):
     """The referee and the audit then check it."""
     gate.world.read_main()
-    gate.planner.begin_pass(main_is_fresh=True)
+    gate.planner.begin_planning(main_is_fresh=True)
     assert gate.planner.reject(gate.planner.failures(gate.tree("B"))[0])
     gate.finish()
     gate.the_end()

@@ -9,8 +9,8 @@ from tollgate.core import records as r
 from tollgate.core.model import Build, BuildKind, Candidate, Symptom
 from tollgate.core.planner import DECIDES
 from tollgate.core.policy import Idle
+from tollgate.core.proof import controls
 from tollgate.core.rules import LARGE_FROM
-from tollgate.core.verdicts import controls
 from tollgate.lab.sim.workers import Job
 
 # All in seconds since a job began. Shard 0 needs a service, and shard 1 holds what a change breaks.

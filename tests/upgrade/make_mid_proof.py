@@ -25,7 +25,7 @@ if [ -e broken ]; then echo FAILED test_broken; exit 1; fi
 """
 PRINT_STATE = """
 import asyncio, pathlib, sys, msgspec
-from tollgate.base.config import load_config
+from tollgate.base.config_file import load_config
 from tollgate.coordinator.storage import snapshots
 from tollgate.store.connect import open_store
 

@@ -10,8 +10,8 @@ import msgspec
 from tests.cluster.harness import Gate, Project, tollgate, until
 from tests.git.rig import FENCE
 from tests.upgrade.make_fixture import events, fixture
-from tollgate.base.config import load_config
-from tollgate.coordinator.restore.homes import home_of
+from tollgate.base.config_file import load_config
+from tollgate.coordinator.restore.standing import home_of
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
 from tollgate.store import backup

@@ -15,9 +15,9 @@ from tests.coordinator.rig import PATIENCE_SECONDS
 from tests.coordinator.test_what_is_approved import push
 from tollgate.coordinator.approvals import admission
 from tollgate.coordinator.landing import outbox
-from tollgate.coordinator.restore.recovery import first_id_since_upgrade
 from tollgate.coordinator.storage import snapshots
 from tollgate.core.model import Approval
+from tollgate.migrate.endings import first_id_since_upgrade
 
 
 async def as_of_format_3(site, leader):  # noqa: F811

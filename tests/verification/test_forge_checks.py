@@ -23,7 +23,7 @@ def test_a_cleared_stack_must_land(bottom):
 
 
 @pytest.mark.parametrize(
-    "bottom", ["", "request cancel", "objection request", "request close", "request amend"]
+    "bottom", ["", "request cancel", "objection request", "broken request", "request close", "request amend"]
 )
 def test_a_top_must_not_land_a_bottom_that_is_not_cleared(bottom):
     assert not breaches(bottom, "")

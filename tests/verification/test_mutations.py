@@ -167,6 +167,17 @@ def comes_back(s: Sample) -> None:
     s.later(9, "work-2", "overturned-work-2", state="withdrawn", retry_of=2)
 
 
+def stays_out(s: Sample) -> None:
+    early(s)
+    s.confirmed.update(confirmation="overturned", upheld_by=[], no_return="it says so")
+
+
+def aimed_at(s: Sample, confirmation: str) -> None:
+    outage(s, good=True)
+    s.find("commit", commit="work-2")[0].update(files={"p/aimed-2.0": "aimed"})
+    s.verdicts[2].update(confirmation=confirmation, overturned_by=[])
+
+
 EARLY_CHECKS = (
     "short_rule",
     "pending_ends",
@@ -306,6 +317,8 @@ LIES = {
     "short_rule: one control": lambda s: (early(s), s.edit("job", {"build": 51}, at=30)),
     "short_rule: its tree had passed": lambda s: (early(s), passes_first(s)),
     "short_rule: nobody was waiting": lambda s: early(s, is_awaited=False),
+    "short_rule: on a team's own CI": lambda s: (early(s), s.edit("start", {}, ci=True)),
+    "pending_ends: cleared, and kept out for no cause": stays_out,
     "pending_ends: never": lambda s: (early(s), s.read(95, 2, **PENDING)),
     "pending_ends: by no proof": lambda s: (early(s), s.confirmed.update(upheld_by=[])),
     "pending_ends: in silence": lambda s: (early(s), s.verdicts[2].update(verdict="It failed")),
@@ -378,6 +391,7 @@ LIES = {
         s.line[0].difference.update({"q/broken-x.0": "00"}),
     ),
     "outages_blame_nobody: a service was down": lambda s: outage(s, good=True),
+    "outages_blame_nobody: an aimed outage's verdict stands": lambda s: aimed_at(s, "confirmed"),
     "outages_blame_nobody: a service hung": lambda s: outage(s, good=True, outcome="stuck"),
     "own_fault: after two runs": lambda s: s.blame_main(2, "its tests fail without it too"),
     "own_fault: three runs, and it says so": lambda s: s.blame_main(3, "its tests fail without it too"),
@@ -510,6 +524,11 @@ TRUTHS = {
 }
 # These leave the sample untrue in other ways, so each is held against one check.
 NEAR_MISSES = {
+    "outages_blame_nobody: an aimed outage's verdict is overturned": lambda s: aimed_at(s, "overturned"),
+    "pending_ends: cleared, and withdrawn": lambda s: (
+        stays_out(s),
+        s.call(88, "DELETE", "/v1/changes/2", {}),
+    ),
     "exact_prefix: queued until its push is confirmed": lambda s: s.fail_in_a_push(50.5),
     "whole_diff: an undone file, for a job that runs every test": lambda s: runs_all_tests(s, is_undone=True),
     "answers: a repeat can add no `after`": lambda s: refused(s, after=2),

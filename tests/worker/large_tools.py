@@ -6,13 +6,14 @@ import json
 
 import pytest
 
+from tests.recipes import SWITCH, Sample, block, check_on_a_gate, check_on_a_worker, in_shard
 from tests.worker.jobs import run_to_the_end, shell_runner
 from tests.worker.test_named_tests import ask
-from tests.worker.test_quarantine import check_recipe, recipe
+from tests.worker.test_quarantine import check_recipe
 from tests.worker.test_result_caches import assert_only_main_sees_an_outage
 from tests.worker.test_sandbox import home, output_of, write  # noqa: F401
 from tests.worker.test_tool_caches import check_that_each_job_gets_what_it_has_published, pack, registry  # noqa: F401
-from tollgate.worker.runner import Verdict
+from tollgate.worker.runner import JobResult
 from tollgate.worker.sandbox.isolation import Isolation
 
 pytestmark = pytest.mark.timeout(600)
@@ -32,6 +33,10 @@ GRADLE = {
 }
 BAZEL = {
     "WORKSPACE": "",
+    # With these, Bazel 7 downloads nothing, and conda's build of it finds its libraries.
+    ".bazelrc": "common --noenable_bzlmod\n"
+    "build --host_platform=//host --spawn_strategy=local --action_env=LD_LIBRARY_PATH\n",
+    "host/BUILD": 'platform(name = "host")',
     "rule.bzl": """
 def _script(ctx):
     ctx.actions.write(ctx.outputs.executable, "#!/bin/sh\\n" + ctx.attr.does, is_executable = True)
@@ -46,14 +51,14 @@ script_test(name = "bad", does = "false")
 
 async def check(folder, command, files, tool, bad, good, *absent):
     verdict, output = await ask(folder, command, good, *absent, files=files, test_output=tool)
-    assert verdict == Verdict(True, None, (good,)), output
+    assert verdict == JobResult(True, None, (good,)), output
     verdict, output = await ask(folder, command, bad, kind="scout", test_output=tool)
-    assert verdict == Verdict(False, bad), output
+    assert verdict == JobResult(False, bad), output
     # A whole run must not replay a short one's pass.
     await ask(folder, f"rm -f .git/tollgate-run-all-tests; {command}", good, kind="scout", test_output=tool)
     whole = shell_runner(folder, f"rm -f .git/tollgate-*; {command}", test_output=tool)
     verdict, output = await run_to_the_end(whole)
-    assert verdict == Verdict(False, bad), output
+    assert verdict == JobResult(False, bad), output
 
 
 @pytest.mark.parametrize("options", ["", "--configuration-cache --build-cache"])
@@ -73,16 +78,73 @@ async def test_bazel_runs_only_those_targets(tmp_path):
 async def test_the_quarantine_recipe_for_gradle(tmp_path, monkeypatch, options):
     (folder := tmp_path / "gradle").mkdir()
     monkeypatch.setenv("GRADLE_USER_HOME", str(folder))
-    files = GRADLE | {"quarantine.gradle": recipe("Gradle", "groovy")}
-    command = recipe("Gradle").replace("gradle -I", f"gradle --offline {options} -I")
+    files = GRADLE | {"tollgate.gradle": block("Gradle", "groovy")}
+    command = in_shard("Gradle").replace("gradle -I", f"gradle --offline {options} -I")
     await check_recipe(tmp_path, command, files, "gradle", "BadTest > no", "SumTest > adds", "Gone > too")
 
 
 async def test_the_quarantine_recipe_for_bazel(tmp_path):
     bazel = "bazel --batch --output_user_root=$OUTSIDE/bazel "
-    command = recipe("Bazel").replace("bazel ", bazel).replace(" test -k", " test --spawn_strategy=local -k")
+    command = (
+        in_shard("Bazel").replace("bazel ", bazel).replace(" test -k", " test --spawn_strategy=local -k")
+    )
     files = BAZEL | {"BUILD": BAZEL["BUILD"] + 'script_test(name = "third", does = "true")'}
     await check_recipe(tmp_path, command, files, "bazel", "//:bad", "//:good", "//:gone")
+
+
+SAMPLES = [
+    Sample(
+        "Cargo",
+        "cargo",
+        "part%::adds",
+        (
+            "src/part%.rs",
+            f"""#[test] fn adds() {{
+                assert!(!std::fs::read_to_string("{SWITCH}").unwrap().contains("%"))
+            }}""",
+        ),
+        {
+            "Cargo.toml": '[package]\nname = "sum"\nversion = "1.0.0"\n',
+            "src/lib.rs": "//! ```\n//! assert!(true);\n//! ```\nmod part0; mod part1; mod part2; mod part3;",
+        },
+    ),
+    Sample(
+        "Gradle",
+        "gradle",
+        "Part%Test > adds",
+        (
+            "a/src/test/java/ex/Part%Test.java",
+            f"""package ex; import java.nio.file.*; public class Part%Test {{
+                @org.junit.Test public void adds() throws Exception {{
+                    assert !Files.readString(Path.of("../{SWITCH}")).contains("%");
+                }}
+            }}""",
+        ),
+        {name: GRADLE[name] for name in ("settings.gradle", "build.gradle")}
+        | {"tollgate.gradle": block("Gradle", "groovy"), "b/src/test/java/Helper.java": "class Helper {}"},
+    ),
+    Sample(
+        "Bazel",
+        "bazel",
+        "//part%:adds%",
+        (
+            "part%/BUILD",
+            'load("//:rule.bzl", "script_test")\nload("//switch:off.bzl", "OFF")\n'
+            'script_test(name = "adds%", does = "false" if "%" in OFF else "true")',
+        ),
+        BAZEL | {"BUILD": "", "switch/BUILD": ""},
+    ),
+]
+
+
+@pytest.mark.parametrize("sample", SAMPLES, ids=lambda each: each.tool)
+async def test_the_shards_of_a_recipe_share_the_tests_and_report_on_the_quarantined_ones(tmp_path, sample):
+    await check_on_a_worker(tmp_path, sample)
+
+
+@pytest.mark.parametrize("sample", SAMPLES, ids=lambda each: each.tool)
+def test_a_recipe_lands_a_good_change_and_names_the_test_of_a_broken_one(tmp_path, sample):
+    check_on_a_gate(tmp_path, sample)
 
 
 CACHED_TASK = """tasks.register('t') {
@@ -225,3 +287,28 @@ async def test_and_one_of_ccache_compiles_nothing(tmp_path):
         folder = project(tmp_path / worker, {"a.c": "int main() { return 0; }"})
         statistics = await output_of(folder, "ccache -z; ccache cc -c a.c; ccache --print-stats")
         assert f"\ncache_miss\t{int(worker == 'a')}\n" in statistics
+
+
+@pytest.mark.parametrize("tool", ["ccache", "sccache"])
+async def test_a_cached_compiler_sees_a_new_header_that_hides_an_old_one(tmp_path, tool):
+    files = {"a.c": '#include "a.h"', "near/other.h": "", "far/a.h": "int a;"}
+    folder = project(tmp_path, files)
+    # Both tools distrust a file that is only a second old.
+    command = f"sleep 2; {tool} cc -Inear -Ifar -c a.c 2>&1; :"
+    assert "error" not in await output_of(folder, command)
+    project(tmp_path, {"near/a.h": "#error broken"})
+    assert "broken" in await output_of(folder, command)
+
+
+OWN_STORE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it can't link from the home")
+
+
+@pytest.mark.parametrize(
+    "remedy",
+    [pytest.param("", marks=OWN_STORE), "--store-dir ~/.local/share/pnpm/store"],
+    ids=["plain", "remedy"],
+)
+async def test_pnpms_store_lasts(tmp_path, remedy):
+    store = f'"$(pnpm store path {remedy})"'
+    await output_of(tmp_path / "a", f"mkdir -p {store} && touch {store}/kept")
+    assert "kept" in await output_of(tmp_path / "b", f"ls {store}; :")

@@ -16,6 +16,10 @@ from pathlib import Path
 
 MACHINE, WORLD, WORLD_6 = "10.9.0.2", "10.9.0.1", "fd09::1"
 GREETING_PORT, DOWNLOAD_PORT, DIGEST_PORT, RESET_PORT, CLOSED_PORT, ECHO_PORT = 80, 81, 82, 83, 84, 7
+# The world's address on its link, as a router's name server may have.
+WORLD_ON_LINK = "fe80::1"
+# There, a host lists the timers of its connections to the world.
+TIMERS_PORT = 85
 DOWNLOAD = bytes(range(256)) * 2**17
 ROUTES = {
     "a router": f"ip route add default via {WORLD}; ip -6 route add default via {WORLD_6}",
@@ -36,10 +40,11 @@ touch world; unshare --net=world ip link set lo up; in_world="nsenter --net=$PWD
 ip link add ours type veth peer name theirs netns "$PWD/world"
 ip address add {MACHINE}/24 dev ours; ip address add fd09::2/64 dev ours nodad; ip link set ours up
 $in_world sh -ec 'ip address add {WORLD}/24 dev theirs; ip address add {WORLD_6}/64 dev theirs nodad
-    ip link set theirs up'
+    ip address add {WORLD_ON_LINK}/64 dev theirs nodad; ip link set theirs up'
+ip address add fe80::2/64 dev ours nodad
 eval "$ROUTE"
 cd "$REPOSITORY"
-$in_world "$0" -m tests.worker.own_host serve {WORLD} {WORLD_6} &
+$in_world "$0" -m tests.worker.own_host serve {WORLD} {WORLD_6} {WORLD_ON_LINK}%theirs &
 "$0" -m tests.worker.own_host serve 127.0.0.53 &
 until $in_world ss -Hlun | grep -q 53 && ss -Hlun | grep -q 127.0.0.53:53; do sleep 0.02; done
 $ACCOUNT "$0" -m tests.worker.own_host run "$@"
@@ -72,7 +77,7 @@ def output_on_own_host(
 
 
 def _serve_stream(host: str, port: int, talk) -> None:
-    server = socket.create_server((host, port), family=_family_of(host))
+    server = socket.create_server(_address_of(host, port), family=_family_of(host))
 
     def answer(client: socket.socket) -> None:
         with client:
@@ -86,7 +91,7 @@ def _serve_stream(host: str, port: int, talk) -> None:
 
 
 def _serve_datagrams(host: str, port: int, reply) -> None:
-    (server := socket.socket(_family_of(host), socket.SOCK_DGRAM)).bind((host, port))
+    (server := socket.socket(_family_of(host), socket.SOCK_DGRAM)).bind(_address_of(host, port))
 
     def answer() -> None:
         while True:
@@ -94,6 +99,10 @@ def _serve_datagrams(host: str, port: int, reply) -> None:
             server.sendto(reply(data), client)
 
     threading.Thread(target=answer).start()
+
+
+def _address_of(host: str, port: int):
+    return socket.getaddrinfo(host, port, flags=socket.AI_NUMERICHOST)[0][4]
 
 
 def _family_of(host: str) -> int:
@@ -114,6 +123,10 @@ def _reset(client: socket.socket) -> None:
     client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 
+def _list_timers(client: socket.socket) -> None:
+    client.sendall(subprocess.check_output(["ss", "-Htno", "dst", WORLD]))
+
+
 def _world_has_that_name(query: bytes) -> bytes:
     question = query[12 : query.index(b"\0", 12) + 5]
     asks_for_ipv4 = question.endswith(b"\0\1\0\1")
@@ -129,13 +142,14 @@ def _serve(host: str, *others: str) -> None:
         _serve_stream(each, DOWNLOAD_PORT, lambda client: client.sendall(DOWNLOAD))
         _serve_stream(each, DIGEST_PORT, _digest)
         _serve_stream(each, RESET_PORT, _reset)
+        _serve_stream(each, TIMERS_PORT, _list_timers)
         _serve_datagrams(each, ECHO_PORT, lambda data: data)
     _serve_datagrams(host, 53, _world_has_that_name)
 
 
 async def _run(folder: str, *commands: str) -> None:
     from tests.worker.jobs import shell_runner, start
-    from tollgate.base.confinement import Confinement
+    from tollgate.protocol.messages import Confinement
 
     assert (why := shell_runner(Path(folder), "").sandbox.why_unsealed) is None, why
     jobs, options = [], {"sealed": bool(os.environ["SEALED"])}

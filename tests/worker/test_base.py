@@ -11,7 +11,7 @@ from tests.worker.machine import Machine
 from tollgate.base.config import Checkout
 from tollgate.packs.faults import MachineFault
 from tollgate.packs.ticket import Supply
-from tollgate.worker.runner import Verdict
+from tollgate.worker.runner import JobResult
 
 
 async def test_the_difference_from_the_base_holds_every_change_that_has_not_landed(machine):
@@ -120,7 +120,7 @@ async def test_a_job_gets_its_diff_when_the_cache_is_a_link_to_another_disk(mach
         (tmp_path / name).mkdir()
     (tmp_path / "linked/cache").symlink_to(tmp_path / "elsewhere")
     linked, command = Machine(machine.network, tmp_path / "linked"), "git diff --name-only origin/main...HEAD"
-    assert await linked.run(command, machine.host.change("a")) == (Verdict(True), "src/a.txt\n")
+    assert await linked.run(command, machine.host.change("a")) == (JobResult(True), "src/a.txt\n")
 
 
 async def test_no_job_starts_where_its_own_git_does_not_work(machine, tmp_path, monkeypatch):
@@ -138,4 +138,4 @@ async def test_no_gitmodules_keeps_a_job_from_starting(machine, tmp_path, settin
     await machine.network.elect(Checkout(submodules=False))
     host = machine.host
     commit = host.commit(host.first, {".gitmodules": settings}, extra=f"M 160000 {'1' * 40} lib\n")
-    assert await Machine(machine.network, tmp_path / "other").run("true", commit) == (Verdict(True), "")
+    assert await Machine(machine.network, tmp_path / "other").run("true", commit) == (JobResult(True), "")

@@ -11,9 +11,9 @@ import pytest
 from tests.pool.pids import descendants_with
 from tests.pool.rig import until
 from tests.worker.jobs import start
-from tollgate.worker.runner import Verdict
+from tollgate.worker.runner import JobResult
 
-MANUAL = (Path(__file__).parents[2] / "docs/isolation.md").read_text()
+MANUAL = (Path(__file__).parents[2] / "docs/reference/isolation.md").read_text()
 RECIPE = re.search(r"```sh\n(bwrap .*?)```", MANUAL, re.DOTALL)[1]
 
 
@@ -33,7 +33,7 @@ def in_container(tmp_path):
 @pytest.mark.parametrize("status", [0, 3])
 async def test_the_job_sees_the_image_and_its_checkout_and_decides_the_shard(tmp_path, in_container, status):
     job, output = start(tmp_path, in_container(f"test -e /etc || echo in > made; exit {status}"))
-    assert await job == Verdict(status == 0), output
+    assert await job == JobResult(status == 0), output
     assert (tmp_path / "worker/checkout/made").read_text() == "in\n"
 
 

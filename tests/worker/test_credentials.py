@@ -10,12 +10,12 @@ import pytest
 
 from tests.worker.jobs import run, shell_runner
 from tests.worker.test_sandbox import SECRET, home, output_of, write  # noqa: F401
-from tollgate.base.config import parse_config
+from tollgate.base.config_file import parse_config
 from tollgate.base.errors import TollgateError
 from tollgate.local.preflight import check_isolation
-from tollgate.worker.sandbox.credentials import Credentials
 from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.sandbox.sandbox import Sandbox
+from tollgate.worker.secrets.credentials import Credentials
 
 needs_ssh = pytest.mark.skipif(not shutil.which("ssh"), reason="needs ssh")
 STORE = "[credential]\nhelper = store --file $HOME/keys/login\n"

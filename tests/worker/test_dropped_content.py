@@ -7,7 +7,7 @@ import pytest
 
 from tests.git.rig import Host
 from tests.worker.sources import offline_supply, with_lfs, with_submodule
-from tollgate.coordinator.leadership import notes
+from tollgate.coordinator.leadership import handover
 from tollgate.packs.faults import Unbuildable
 from tollgate.packs.publish import blame
 from tollgate.packs.requests import ConfirmCommit
@@ -108,18 +108,18 @@ async def test_lfs_objects_that_move_to_another_server_must_be_there(machine, se
 async def test_a_tree_whose_list_was_too_long_to_store_is_built_again_under_a_new_leader(
     machine, monkeypatch
 ):
-    monkeypatch.setattr(notes, "BATCH_BYTES", 100)
+    monkeypatch.setattr(handover, "BATCH_BYTES", 100)
     rows, tree = {}, "1" * 40
     store = SimpleNamespace(
         get=AsyncMock(side_effect=lambda keys: [rows.get(key) for key in keys]),
         put=AsyncMock(side_effect=lambda _, new: rows.update(new)),
     )
     state = SimpleNamespace(candidates={1: SimpleNamespace(tree=tree, void=False)})
-    await notes.Notes(store, None, state, machine.network.publisher, None).load()
+    await handover.Handover(store, None, state, machine.network.publisher, None).load()
     await machine.network.publisher.added.note(
         SourceRequest.of(ConfirmCommit(commit="2" * 40, passed_tree=tree))
     )
     await machine.network.elect()
-    await notes.Notes(store, None, state, machine.network.publisher, None).load()
+    await handover.Handover(store, None, state, machine.network.publisher, None).load()
     unconfirmed, why = await machine.network.publisher.added.first_unconfirmed([("0" * 40, tree)])
     assert unconfirmed == tree and "went with a leader" in why

@@ -10,7 +10,7 @@ from tests.worker.sources import with_lfs
 from tollgate.git import every_file
 from tollgate.git.reader import ObjectReader
 from tollgate.packs.faults import MachineFault
-from tollgate.worker.checkout import made_base
+from tollgate.worker.checkout import git_dir
 
 SCRIPT = "#!/bin/sh\necho it runs\n"
 
@@ -78,7 +78,7 @@ async def test_every_file_shows_and_what_really_differs_shows_as_it_is(machine, 
 
 
 async def test_so_it_is_with_one_checkout_through_many_random_trees(machine, monkeypatch):
-    monkeypatch.setattr(made_base, "SPARE_OBJECTS", 5)
+    monkeypatch.setattr(git_dir, "SPARE_OBJECTS", 5)
     host, chance = machine.host, random.Random(1)
     for _ in range(12):
         names = ("/".join(chance.choices("ab", k=chance.randint(1, 3))) for _ in range(3))
@@ -159,7 +159,7 @@ async def test_a_later_build_reads_only_the_folders_that_differ(machine, monkeyp
 async def test_a_checkout_whose_made_objects_are_gone_mends_itself(machine):
     await machine.build(machine.host.change("a"))
     for made in machine.cache.git_dir.glob("loans/**/made.git"):
-        made_base.remove(made)
+        git_dir.remove(made)
     await machine.build(machine.host.change("b"))
     check_that_all_show(machine)
 

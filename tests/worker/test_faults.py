@@ -12,7 +12,7 @@ from structlog.testing import capture_logs
 from tollgate.base.errors import TollgateError
 from tollgate.packs.faults import DiskFull, ServerFault, Unbuildable
 from tollgate.protocol.messages import Held
-from tollgate.worker.link.tether import Tether
+from tollgate.worker.link.machine_link import MachineLink
 from tollgate.worker.node import Node
 
 
@@ -20,7 +20,7 @@ async def held_after(error):
     async def run():
         raise error
 
-    node = Node("w", SimpleNamespace(dir=Path("/no/such/folder")), Tether())
+    node = Node("w", SimpleNamespace(dir=Path("/no/such/folder")), MachineLink())
     node._held = Held(build=1, shard=0, tree="t", job_digest="j", epoch=1)
     shard = SimpleNamespace(run=run, ship_log=lambda: asyncio.sleep(0), log=SimpleNamespace(close=int))
     shard.was_signalled = shard.catches_sigterm = False

@@ -1,4 +1,4 @@
-from tollgate.worker.sandbox.gate_secrets import gate_secrets
+from tollgate.worker.secrets.variables import gate_secrets
 
 
 def test_an_entry_among_the_tokens_that_cannot_be_read_is_passed_over(tmp_path):

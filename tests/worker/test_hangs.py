@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from tests.worker.test_node import start
 from tollgate.base.config import Job
+from tollgate.core.health.hangs import UNLEARNT, RecentPasses, fixed_limit
 from tollgate.core.thresholds import THRESHOLDS
-from tollgate.core.verdicts.hangs import UNLEARNT, Passes, fixed_limit
 from tollgate.worker.watchdog import Watchdog
 
 RUN = 2100
@@ -17,7 +17,7 @@ LEARNT_ONLY = Job(command="x", hang_after_seconds=1)
 
 
 def passes_of(count, stragglers=0.0, silent=False, seed=1):
-    passes, chance = Passes(), random.Random(seed)
+    passes, chance = RecentPasses(), random.Random(seed)
     for _ in range(count):
         seconds = (
             RUN * chance.uniform(0.9, 1.1) * (chance.uniform(1.5, 3) if chance.random() < stragglers else 1)
@@ -49,7 +49,7 @@ def test_one_long_silence_is_remembered_for_long_but_not_for_ever():
 
 
 def test_quick_passes_make_a_quiet_job_a_suspect_but_it_is_hung_only_after_an_hour():
-    passes = Passes()
+    passes = RecentPasses()
     passes.add(1, 1, THRESHOLDS)
     assert passes.limit.silent_at(0) < 10
     for limit in (passes.limit, UNLEARNT):
@@ -82,7 +82,7 @@ def test_once_a_retry_has_passed_beyond_the_fixed_limit_every_build_may_run_as_l
 
 
 def test_so_it_may_if_the_job_only_seldom_selects_those_slow_tests():
-    passes = Passes()
+    passes = RecentPasses()
     for seconds in (9000, *[RUN] * THRESHOLDS.recent_runs):
         passes.add(seconds, 60, THRESHOLDS)
     assert fixed_limit(JOB, 1, passes.limit) > 9000

@@ -12,9 +12,9 @@ from tests.pool.rig import until
 from tests.worker.jobs import run, shell_runner, start
 from tests.worker.test_leftovers import needs_root
 from tollgate.base.errors import TollgateError
-from tollgate.worker.runner import Disturbed, Verdict
-from tollgate.worker.sandbox import host_lock
-from tollgate.worker.sandbox.host_lock import HOST_LOCK_VARIABLE, HostLock, host_id, lock_path
+from tollgate.worker.reaper import host_lock
+from tollgate.worker.reaper.host_lock import HOST_LOCK_VARIABLE, HostLock, host_id, lock_path
+from tollgate.worker.runner import Disturbed, JobResult
 from tollgate.worker.sandbox.isolation import Isolation
 
 NOT_SEALED = {
@@ -88,7 +88,7 @@ async def test_a_job_that_is_not_sealed_waits_for_a_sealed_one_and_keeps_the_nex
 
 async def test_a_sealed_job_runs_beside_another(tmp_path, ask):
     assert ask().try_turn(alone=False)
-    assert await start(tmp_path, "true")[0] == Verdict(True)
+    assert await start(tmp_path, "true")[0] == JobResult(True)
 
 
 @pytest.mark.parametrize("is_running", [False, True])
@@ -127,4 +127,4 @@ async def test_a_job_that_fails_while_memory_runs_out_runs_again_alone(tmp_path,
 
     with pytest.raises(Disturbed, match="ran out of memory"):
         await run(runner, count_a_kill)
-    assert await run(runner, count_a_kill) == Verdict(False)
+    assert await run(runner, count_a_kill) == JobResult(False)

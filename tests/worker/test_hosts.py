@@ -227,7 +227,7 @@ async def test_an_answer_that_never_ends_is_cut_short_unless_main_needs_it(
 ):
     monkeypatch.setattr(blame, "STRANGERS_ANSWER_SECONDS", 0.01)
     address = Address("http://127.0.0.1:1/lib.git", URL("http://127.0.0.1:1/lib.git"), trusted=False)
-    need = blame.Need(address, "lfs", AsyncMock())
+    need = blame.NeededServer(address, "lfs", AsyncMock())
     judge = blame.Blame(Tokens(tmp_path), main_needs := AsyncMock(return_value=[need] * main_needs_it))
 
     async def fetch():
@@ -268,7 +268,7 @@ async def test_a_silent_host_is_waited_for_ten_times_and_not_once_it_answers(clo
     judge = blame.Blame(Tokens(tmp_path), AsyncMock(return_value=[]))
 
     async def fetch():
-        async with judge.asking(blame.Need(address, "git", answers.wait)):
+        async with judge.asking(blame.NeededServer(address, "git", answers.wait)):
             if not answers.is_set():
                 clock.now += 60
                 raise blame.Down("no answer in 60 s")

@@ -3,7 +3,7 @@ import asyncio
 import aiohttp
 import pytest
 
-from tollgate.worker.job_log import JobLog
+from tollgate.worker.logs import JobLog
 
 
 async def shipped(log, failures=0):

@@ -20,7 +20,7 @@ from tollgate.packs.ticket import Supply
 from tollgate.worker.cache import repository
 from tollgate.worker.checkout import workspace
 from tollgate.worker.checkout.slots import Slot
-from tollgate.worker.runner import PATIENT_ATTEMPTS, Verdict
+from tollgate.worker.runner import PATIENT_ATTEMPTS, JobResult
 from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.shell import room
 
@@ -192,7 +192,7 @@ async def test_a_job_that_a_neighbour_left_no_room_runs_again_alone(machine, tmp
         await until((tmp_path / "filled").exists)
         second = f"{fill} {quiet}; status=$?; {ending or ':'}; touch {tmp_path}/tried; exit $status"
         verdict, output = await small.run(second)
-        assert (await first)[0] == verdict == Verdict(True)
+        assert (await first)[0] == verdict == JobResult(True)
         assert "too little room" in output
 
 
@@ -201,14 +201,14 @@ async def test_a_job_that_runs_out_of_room_alone_has_not_failed_its_tests(machin
     with machine_on_small_disk(machine, tmp_path, monkeypatch, "8m") as small:
         with pytest.raises(TreeFault, match="disk full"):
             await small.run("head -c 64M /dev/zero > scratch; rm scratch; exit 1")
-        assert (await small.run("exit 1"))[0] == Verdict(False)
+        assert (await small.run("exit 1"))[0] == JobResult(False)
 
 
 @needs_root
 async def test_a_handled_want_of_room_excuses_no_failure_on_a_tight_disk(tmp_path):
     with small_disk(tmp_path / "disk") as disk:
         verdict, _ = await run_to_the_end(shell_runner(disk, "echo x 2>&- >/dev/full; exit 1"))
-        assert verdict == Verdict(False)
+        assert verdict == JobResult(False)
 
 
 @needs_root
@@ -285,7 +285,7 @@ async def test_a_full_cache_disk_fails_no_job_that_needs_it_and_hides_no_other_f
         isolation = Isolation(show=(disk,))
         with pytest.raises(DiskFull, match="is full"):
             await other.run(f"head -c 1M /dev/zero > '{disk}/new'", isolation=isolation)
-        assert await other.run("false", isolation=isolation) == (Verdict(False), "")
+        assert await other.run("false", isolation=isolation) == (JobResult(False), "")
 
 
 @needs_root
@@ -313,8 +313,8 @@ async def test_the_machines_full_temporary_folder_is_nothing_to_a_sealed_job(mac
         monkeypatch.setattr(tempfile, "tempdir", str(disk))
         shell(f"fallocate -l {8192 - 32}k old", disk)
         other = Machine(machine.network, tmp_path / "other")
-        assert await other.run(f"head -c 1M /dev/zero > {disk}/new") == (Verdict(True), "")
-        assert await other.run("false") == (Verdict(False), "")
+        assert await other.run(f"head -c 1M /dev/zero > {disk}/new") == (JobResult(True), "")
+        assert await other.run("false") == (JobResult(False), "")
 
 
 @needs_root
@@ -329,7 +329,7 @@ async def test_a_disk_that_the_job_does_not_use_excuses_only_so_many_failures(
         monkeypatch.setattr(room, "_short_disks", lambda _: [disk])
         with pytest.raises(DiskFull, match="keys is full"):
             await machine.run(command, attempt=excused)
-        assert (await machine.run(command, attempt=excused + 1))[0] == Verdict(False)
+        assert (await machine.run(command, attempt=excused + 1))[0] == JobResult(False)
 
 
 async def test_a_tests_name_is_no_complaint_about_a_disk(tmp_path, monkeypatch):
@@ -343,5 +343,5 @@ async def test_the_words_alone_do_not_have_a_job_run_again(tmp_path, monkeypatch
     (watch := room.RoomWatch(tmp_path, tmp_path, tmp_path)).printed(
         b"test_write[No space left on device] PASSED"
     )
-    watch.look()
+    watch.poll()
     assert not watch.may_have_run_out

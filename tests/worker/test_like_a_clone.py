@@ -21,8 +21,8 @@ from tests.worker.sources import with_lfs, with_submodule
 from tollgate.base.config import Checkout
 from tollgate.packs.faults import ServerFault
 from tollgate.packs.publish import blame
-from tollgate.worker.checkout import clone_times, lfs_files
-from tollgate.worker.runner import Verdict
+from tollgate.worker.checkout import file_times, lfs_files
+from tollgate.worker.runner import JobResult
 from tollgate.worker.sandbox.isolation import Isolation
 
 pytestmark = pytest.mark.usefixtures("no_retries")
@@ -195,16 +195,16 @@ async def test_a_command_does_the_same_in_a_clone_and_in_a_reused_checkout(
         in_shell("touch api/* web/* && mkdir out && touch out/rates", machine.workdir)
         (outside / "built").touch()
         verdict, in_checkout[command] = await machine.run(job, project.change)
-        assert verdict == Verdict(True)
+        assert verdict == JobResult(True)
         (outside / "built").touch()
         await asyncio.to_thread(in_shell, CLONE.format(url=server.url), tmp_path)
         in_clone[command] = await asyncio.to_thread(in_shell, job, tmp_path / "clone")
     assert in_checkout == in_clone
 
 
-@pytest.mark.parametrize("files_per_process", [10, clone_times.FILES_PER_PROCESS])
+@pytest.mark.parametrize("files_per_process", [10, file_times.FILES_PER_PROCESS])
 async def test_times_follow_the_paths_and_the_index_has_them(machine, monkeypatch, files_per_process):
-    monkeypatch.setattr(clone_times, "FILES_PER_PROCESS", files_per_process)
+    monkeypatch.setattr(file_times, "FILES_PER_PROCESS", files_per_process)
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(3))
     host = machine.host
     names = [f"{folder}{'é' * (n % 9)}{n}" for folder in ("", "a-b/", "a/", "a/b/c/") for n in range(25)]
@@ -248,7 +248,7 @@ async def test_a_job_can_check_out_all_of_a_submodule_that_the_change_removes(
     change = host.commit(host.main, dict.fromkeys(("vendor", "gone", ".gitmodules")))
     command = """git checkout -q origin/main && git submodule -q update --init --recursive &&
     cat vendor/a.bin vendor/inner/README"""
-    assert await machine.run(command, change) == (Verdict(True), "1hello\n")
+    assert await machine.run(command, change) == (JobResult(True), "1hello\n")
 
 
 async def test_nothing_is_fetched_for_a_base_that_a_clone_would_not_fill(machine, server):
@@ -305,4 +305,4 @@ async def test_a_job_of_another_account_fetches_from_its_origin_and_so_does_the_
         other, job = Machine(machine.network, folder), "git ls-remote --symref origin HEAD | head -1"
         for name in ("first", "second"):
             done = await other.run(job, machine.host.change(name), isolation=Isolation(user="nobody"))
-            assert done == (Verdict(True), "ref: refs/heads/main\tHEAD\n")
+            assert done == (JobResult(True), "ref: refs/heads/main\tHEAD\n")

@@ -17,7 +17,7 @@ from tests.pool.rig import until
 from tests.worker.jobs import run_to_the_end, shell_runner, start
 from tests.worker.test_leftovers import small_disk
 from tollgate.worker.checkout.slots import Slot
-from tollgate.worker.runner import Verdict
+from tollgate.worker.runner import JobResult
 from tollgate.worker.sandbox.isolation import Isolation
 
 MOVE = f"{sys.executable} -c 'import os, sys; os.replace(*sys.argv[1:])'"
@@ -85,7 +85,7 @@ async def test_a_job_does_the_same_with_and_without_isolation(tmp_path, monkeypa
         with monkeypatch.context() as patch:
             make_home(folder := tmp_path / str(enabled), patch)
             job, output = start(folder, f"set -e; {command}", Isolation(enabled=enabled))
-            assert await job == Verdict(True), output
+            assert await job == JobResult(True), output
             outputs.append(output)
     assert outputs[0] == outputs[1]
 
@@ -106,7 +106,7 @@ async def test_a_job_cannot_see_the_checkout_of_one_that_starts_later(tmp_path):
     await until(lambda: its_path)
     (tmp_path / "real").write_text(str(real := (tmp_path / "worker/other/worker/checkout").resolve()))
     (tmp_path / "path").write_bytes(its_path)
-    assert await first == Verdict(True), output
+    assert await first == JobResult(True), output
     assert real.is_dir()
     second.cancel()
     await asyncio.wait([second])
@@ -117,7 +117,7 @@ async def test_a_worker_keeps_one_path_and_nothing_that_a_job_put_beside_its_che
     paths = []
     for _ in range(2):
         job, output = start(tmp_path, "mkdir ../build && pwd")
-        assert await job == Verdict(True), output
+        assert await job == JobResult(True), output
         paths.append(output)
     assert paths[0] == paths[1]
 
@@ -126,7 +126,7 @@ async def test_a_job_cannot_swap_its_checkout_for_a_link_to_the_gates_files(tmp_
     job, output = start(
         tmp_path, "cd ..; rmdir $TOLLGATE_CHECKOUT && ln -s $OUTSIDE/tokens $TOLLGATE_CHECKOUT"
     )
-    assert await job == Verdict(True), output
+    assert await job == JobResult(True), output
     assert not os.path.lexists(tmp_path / "worker/checkout")
 
 
@@ -141,7 +141,7 @@ async def test_a_job_of_another_account_opens_its_output_and_gets_its_own_folder
         command = "echo x$XDG_CACHE_HOME | tee /dev/stderr > /dev/stdout && ln $(mktemp -p /tmp x.XXXXXX) a"
         command += "; find /tmp -maxdepth 1 -samefile a -delete; test -e a"
         job, output = start(folder, command, Isolation(enabled=enabled, user="nobody"))
-        assert (await job, output) == (Verdict(True), b"x\nx\n")
+        assert (await job, output) == (JobResult(True), b"x\nx\n")
 
 
 def passes_in_user_namespace(id, folder, command, *shown, sealed=True):
@@ -191,7 +191,7 @@ async def test_it_does_so_on_disk_where_memory_has_no_attributes(tmp_path):
     for name in ("stage", "disk", "tools/old/inner"):
         (tmp_path / name).mkdir(parents=True)
     script = """import os, subprocess, sys
-from tollgate.worker.sandbox.mounter import Mounter
+from tollgate.worker.reaper.mounter import Mounter
 subprocess.run(["mount", "-t", "ramfs", "ramfs", sys.argv[1] + "/stage"], check=True)
 os.chdir(sys.argv[1] + "/stage")
 Mounter([("use_disk", sys.argv[1] + "/disk", ""), ("copy", sys.argv[1] + "/tools", "")]).run()
@@ -230,7 +230,7 @@ async def test_other_accounts_reach_a_checkout_only_from_inside_its_job(
     outsider = await asyncio.create_subprocess_shell(f"{AS_NOBODY} test -r {file}")
     assert (await outsider.wait(), file.exists()) == (1, True)
     (tmp_path / "done").touch()
-    assert await job == (Verdict(True), "source\n")
+    assert await job == (JobResult(True), "source\n")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can switch accounts")
@@ -243,7 +243,7 @@ async def test_nor_in_the_workers_own_folder(monkeypatch, sealed, has_slot):
         runner = shell_runner(Path(name), command, sealed=sealed)
         for folder in (Path(name), runner.workspace.folder, checkout := runner.workspace.checkout):
             folder.chmod(0o755)
-        assert (await run_to_the_end(runner))[0] == Verdict(True)
+        assert (await run_to_the_end(runner))[0] == JobResult(True)
         outsider = await asyncio.create_subprocess_shell(f"{AS_NOBODY} test -r {checkout}/file")
         assert (await outsider.wait(), (checkout / "file").exists()) == (1, True)
 
@@ -257,7 +257,7 @@ async def test_their_git_runs_though_the_systems_settings_are_hidden(tmp_path, m
         monkeypatch.setenv("GIT_CONFIG_SYSTEM", settings.name)
         command = f"cd /; GIT_CONFIG_SYSTEM={settings.name} {AS_NOBODY} git config --system --list"
         verdict, output = await run_to_the_end(shell_runner(tmp_path, command, sealed=False))
-    assert verdict == Verdict(True) and "hidden" not in output, output
+    assert verdict == JobResult(True) and "hidden" not in output, output
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can switch accounts")
@@ -277,7 +277,7 @@ async def test_a_stopped_job_may_clear_up_as_another_account_and_over_the_networ
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cache in the home is a mount of its own")
 async def test_a_cache_in_the_home_is_linked_into_the_checkout(tmp_path, monkeypatch):
     make_home(tmp_path, monkeypatch)
-    assert await start(tmp_path, "echo x > ~/.cache/file; ln ~/.cache/file linked")[0] == Verdict(True)
+    assert await start(tmp_path, "echo x > ~/.cache/file; ln ~/.cache/file linked")[0] == JobResult(True)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a listed folder is a mount of its own")
@@ -292,7 +292,7 @@ async def test_a_cache_in_the_home_is_linked_into_the_checkout(tmp_path, monkeyp
 )
 async def test_files_move_between_the_checkout_and_a_listed_folder(tmp_path, monkeypatch, command):
     make_home(tmp_path, monkeypatch)
-    assert await start(tmp_path, command)[0] == Verdict(True)
+    assert await start(tmp_path, command)[0] == JobResult(True)
 
 
 def test_a_cache_that_was_moved_out_of_the_home_is_linked_and_renamed_into(tmp_path, monkeypatch):
@@ -321,6 +321,6 @@ async def test_a_job_of_another_account_has_its_own_home_too(monkeypatch, has_mo
         monkeypatch.setattr(pwd, "getpwnam", lambda _: account)
         command = "cd; for file in new .local/new .profile .ccache/kept; do echo x >> $file || exit; done"
         job, output = start(folder, command, Isolation(user="nobody"))
-        assert await job == Verdict(True), output
+        assert await job == JobResult(True), output
         written = [path for path in (folder / "home").rglob("*") if path.is_file() and path.read_text()]
         assert written == [folder / "home/.ccache/kept"]

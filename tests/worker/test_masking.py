@@ -13,12 +13,11 @@ from urllib.parse import quote
 import pytest
 
 from tollgate.base.config import Job
-from tollgate.worker import known_secrets, masking
-from tollgate.worker.job_log import JobLog
-from tollgate.worker.known_secrets import KnownSecrets
-from tollgate.worker.masking import Mask
+from tollgate.worker.logs import JobLog
 from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.sandbox.sandbox import Sandbox
+from tollgate.worker.secrets import masking
+from tollgate.worker.secrets.masking import KnownSecrets, Mask
 
 SECRETS = ["made-up-token", "two words", "two words more", "test-secret", "/ends+as+it+begins/"]
 
@@ -348,7 +347,7 @@ def test_many_secrets_that_begin_alike_are_found_wherever_the_chunks_end():
 def test_secrets_of_many_lengths_cost_few_searches_where_only_their_beginning_shows(monkeypatch):
     known, searches = KnownSecrets(), mock.Mock(wraps=bisect)
     known.add(b"src/%s%d" % (b"m" * (number % 80), number) for number in range(5000))
-    monkeypatch.setattr(known_secrets, "bisect", searches)
+    monkeypatch.setattr(masking, "bisect", searches)
     assert known.hide(b"src/a.c src/z.c src/mm2\n" * 100) == b"src/a.c src/z.c ***\n" * 100
     assert len(searches.mock_calls) <= 3 * 300
 

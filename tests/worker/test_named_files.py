@@ -1,6 +1,6 @@
 from pathlib import Path
 
-from tollgate.worker.sandbox.named_files import files_named_in
+from tollgate.worker.secrets.files import files_named_in
 
 
 def test_a_helpers_link_to_a_program_of_the_system_is_not_hidden(tmp_path):

@@ -11,7 +11,7 @@ from tests.worker.jobs import run_to_the_end, shell_runner
 from tests.worker.test_presets import PYTEST
 from tests.worker.test_result_caches import TURBO, compiled, home  # noqa: F401
 from tollgate.core.model import Focus
-from tollgate.worker.runner import Verdict
+from tollgate.worker.runner import JobResult
 
 ODD = "t.py::test_odd[$(touch x) '\"; -k]"
 PYTHON = r"""
@@ -55,7 +55,7 @@ async def ask_pytest(folder, command, *tests, **options):
 async def test_any_job_gets_the_names_as_text_and_may_confirm_them(tmp_path):
     command = """printf '%s\\n' "$TOLLGATE_ONLY_TESTS" unasked | sed 's/^/[tollgate] PASSED /'; ! test -e x"""
     verdict, _ = await ask(tmp_path, command, "plain", ODD, "two\nlines", "nul\0")
-    assert verdict == Verdict(True, None, ("plain", ODD))
+    assert verdict == JobResult(True, None, ("plain", ODD))
 
 
 @pytest.mark.parametrize("tool", [None, "pytest", "go", "bazel", "gradle"])
@@ -63,38 +63,38 @@ async def test_any_job_gets_the_names_as_text_and_may_confirm_them(tmp_path):
 async def test_a_job_that_ignores_the_request_confirms_nothing(tmp_path, tool):
     names = ("$(touch x)", "//a:b --run_under=touch", "A'; touch x; ' > b", "-exec=touch")
     command = '! test -e x && ! { echo "$GOFLAGS"; cat ~/.bazelrc .git/tollgate-*; } | grep touch'
-    assert (await ask(tmp_path, command, *names, test_output=tool))[0] == Verdict(True)
+    assert (await ask(tmp_path, command, *names, test_output=tool))[0] == JobResult(True)
 
 
 @pytest.mark.parametrize("options", ["-s", "-n 2"])
 async def test_pytest_runs_only_those_tests(tmp_path, options):
     asked = ("t.py::test_good", ODD, "t.py::test_skipped", "t.py::test_new")
     verdict, output = await ask_pytest(tmp_path, f"{PYTEST} {options}", *asked)
-    assert verdict == Verdict(True, None, asked[:2]), output
+    assert verdict == JobResult(True, None, asked[:2]), output
     assert "2 passed" in output
 
 
 @pytest.mark.parametrize("test", ["t.py::test_bad", "t.py::test_untidy"])
 async def test_pytest_fails_a_named_test(tmp_path, test):
-    assert (await ask_pytest(tmp_path, PYTEST, test))[0] == Verdict(False, test)
+    assert (await ask_pytest(tmp_path, PYTEST, test))[0] == JobResult(False, test)
 
 
 async def test_a_step_without_those_tests_lets_the_next_one_run(tmp_path):
     verdict, output = await ask_pytest(tmp_path, f"{PYTEST} -sk bad && {PYTEST} -sk good", "t.py::test_good")
-    assert verdict == Verdict(True, None, ("t.py::test_good",))
+    assert verdict == JobResult(True, None, ("t.py::test_good",))
     assert output.count("ran good") == 1
 
 
 async def test_pytest_runs_named_tests_first_and_then_the_rest(tmp_path):
     verdict, output = await ask_pytest(tmp_path, f"{PYTEST} -sk good", "t.py::test_good_too", then_rest=True)
-    assert verdict == Verdict(True, None, ("t.py::test_good_too",))
+    assert verdict == JobResult(True, None, ("t.py::test_good_too",))
     assert output.index("ran another") < output.index("ran good")
 
 
 async def test_a_file_that_could_not_be_imported_is_confirmed_by_its_tests(tmp_path):
     files = {"test_a.py": "def test_it(): pass", "test_b.py": "def test_it(): 1/0", "pytest.ini": ""}
     verdict, _ = await ask(tmp_path, PYTEST, "test_a.py", files=files, test_output="pytest")
-    assert verdict == Verdict(True, None, ("test_a.py",))
+    assert verdict == JobResult(True, None, ("test_a.py",))
 
 
 @pytest.mark.parametrize("options", ["", "-json"])
@@ -108,9 +108,9 @@ async def test_go_runs_only_those_tests(tmp_path, home, compiled, options):  # n
     async def verdict(*tests, kind="main"):
         return (await ask(tmp_path, command, *tests, files=files, kind=kind, test_output="go"))[0]
 
-    assert await verdict("TestGood", "TestSkipped", "TestNew") == Verdict(True, None, ("TestGood",))
-    assert await verdict("TestBad", "TestGood", kind="scout") == Verdict(False, "TestBad", ("TestGood",))
-    assert await verdict("m/a") == Verdict(False, "TestBad")
+    assert await verdict("TestGood", "TestSkipped", "TestNew") == JobResult(True, None, ("TestGood",))
+    assert await verdict("TestBad", "TestGood", kind="scout") == JobResult(False, "TestBad", ("TestGood",))
+    assert await verdict("m/a") == JobResult(False, "TestBad")
 
 
 @pytest.mark.parametrize(("kind", "option"), [("scout", ""), ("main", ""), ("scout", "--cache=local:rw")])

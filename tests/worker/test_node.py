@@ -10,15 +10,15 @@ from msgspec.structs import replace
 
 from tests.pool.rig import until
 from tollgate.base.config import Job
+from tollgate.core.health.hangs import HangLimit
 from tollgate.core.model import MAX_SYMPTOMS
 from tollgate.core.outcomes import Lost
-from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
 from tollgate.protocol.messages import Greet, Held, Limit, Start, Stop
 from tollgate.worker import shard
-from tollgate.worker.link.tether import Tether
+from tollgate.worker.link.machine_link import MachineLink
 from tollgate.worker.node import Node
-from tollgate.worker.runner import Runner, Verdict
+from tollgate.worker.runner import JobResult, Runner
 from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.shell.runner import ShellRunner
@@ -40,12 +40,12 @@ async def node(tmp_path, monkeypatch):
                 self.report_long_test(node.test_seconds)
                 await asyncio.sleep(0.02)
             await node.may_end.wait()
-            return Verdict(True)
+            return JobResult(True)
 
     monkeypatch.setattr(shard, "runner_named", lambda name: Waiting)
     monkeypatch.setattr(shard.Workspace, "fetch", lambda *_: asyncio.sleep(0))
     sandbox = Sandbox(Isolation(enabled=False), tmp_path, tmp_path / "tokens")
-    node = Node("w", shard.Host("m", tmp_path, None, None, None, sandbox), Tether())
+    node = Node("w", shard.Host("m", tmp_path, None, None, None, sandbox), MachineLink())
     node.ran, node.failing, node.lines, node.may_end = [], [], 0, asyncio.Event()
     node.checked_out, node.test_seconds = asyncio.Event(), 0
     node.checked_out.set()
@@ -197,7 +197,7 @@ async def test_clearing_up_after_a_job_counts_towards_no_timeout(node, monkeypat
 
     monkeypatch.setattr(shard, "runner_named", lambda name: Tidy)
     monkeypatch.setattr(shard.Workspace, "after_job", clear_up)
-    node._quarters._host = dataclasses.replace(node._host, cache=SimpleNamespace(git_dir=tmp_path / "cache"))
+    node._folders._host = dataclasses.replace(node._host, cache=SimpleNamespace(git_dir=tmp_path / "cache"))
     order = start(1)
     node.obey(replace(order, job=Job(command="true", timeout_seconds=3), ticket=Ticket("", "", "", 0, "")))
     assert (await until(lambda: node.report().held.outcome, 30)).name == "passed"

@@ -1,10 +1,12 @@
-"""Known issues of jobs that have no fix yet. See docs/known-issues.md."""
+"""Known issues of jobs that have no fix yet. See docs/reference/known-issues.md."""
 
 import pytest
 
 from tests.worker.jobs import run_to_the_end, shell_runner
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+pytestmark = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see docs/reference/known-issues.md"
+)
 
 
 async def passes(folder, command, kind="chain", **options):

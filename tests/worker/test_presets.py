@@ -10,7 +10,7 @@ import pytest
 from tests.pool.rig import until
 from tests.worker.jobs import run, shell_runner
 from tollgate.base.config import Job
-from tollgate.worker.runner import Verdict
+from tollgate.worker.runner import JobResult
 from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.presets import PRESETS
 
@@ -112,7 +112,7 @@ async def test_pytest_reports_each_failure_while_it_goes_on(tmp_path, command):
     await until(lambda: len(reported) >= len(FAILED) or job.done())
     assert (reported, job.done()) == (FAILED, False), output
     (checkout / "go").touch()
-    assert await job == Verdict(False, FAILED[-1])
+    assert await job == JobResult(False, FAILED[-1])
     assert b"1 failed" in output and b"1 passed" in output
 
 
@@ -123,12 +123,12 @@ async def test_pytest_reports_each_failure_while_it_goes_on(tmp_path, command):
 )
 async def test_pytests_summary_and_its_report_give_the_same_name(tmp_path, command, preset):
     job, *_ = run_pytest(tmp_path, f"touch go; {command} -k 'not set_up'", test_output=preset)
-    assert await job == Verdict(False, FAILED[0])
+    assert await job == JobResult(False, FAILED[0])
 
 
 async def test_a_file_that_pytest_cannot_import_is_named(tmp_path):
     job, *_ = run_pytest(tmp_path, PYTEST, "import nothing_like_this")
-    assert await job == Verdict(False, "tests/test_a.py")
+    assert await job == JobResult(False, "tests/test_a.py")
 
 
 @pytest.mark.parametrize(
@@ -141,7 +141,7 @@ async def test_a_file_that_pytest_cannot_import_is_named(tmp_path):
 )
 async def test_the_verdict_names_the_failure_that_ended_the_job(tmp_path, command):
     job, _, reported, _ = run_pytest(tmp_path, command)
-    assert (await job, set(reported)) == (Verdict(False, FAILED[0]), set(FAILED))
+    assert (await job, set(reported)) == (JobResult(False, FAILED[0]), set(FAILED))
 
 
 async def test_a_broken_test_is_reported_though_a_tolerated_one_follows(tmp_path):
@@ -153,13 +153,13 @@ async def test_a_broken_test_is_reported_though_a_tolerated_one_follows(tmp_path
 
 async def test_pip_does_not_list_the_plugin(tmp_path):
     job, _, _, output = run_pytest(tmp_path, f"{sys.executable} -m pip freeze --exclude-editable")
-    assert await job == Verdict(True)
+    assert await job == JobResult(True)
     assert b"pytest==" in output and b"failures" not in output
 
 
 async def test_only_the_exit_status_decides(tmp_path):
     job, _, reported, _ = run_pytest(tmp_path, f"touch go; {PYTEST} || true")
-    assert (await job, reported) == (Verdict(True), FAILED)
+    assert (await job, reported) == (JobResult(True), FAILED)
 
 
 async def test_the_preset_changes_neither_a_listing_nor_a_run_inside_a_test(tmp_path):
@@ -168,7 +168,7 @@ async def test_the_preset_changes_neither_a_listing_nor_a_run_inside_a_test(tmp_
     )
     command = f"echo 'def test_no(): 1/0' > inner.py; {PYTEST} --collect-only -q; {PYTEST} -qs"
     job, _, _, output = run_pytest(tmp_path, command, inner)
-    assert await job == Verdict(True)
+    assert await job == JobResult(True)
     assert output.startswith(b"tests/test_a.py::test_inner\n") and b"1 failed" in output
     assert b"[tollgate]" not in output
 
@@ -184,7 +184,7 @@ def test_twice(pytester):
 @pytest.mark.parametrize("options", ["", "-n 1"])
 async def test_the_plugin_stays_out_of_every_run_inside_a_test(tmp_path, options):
     job, _, reported, output = run_pytest(tmp_path, f"{PYTEST} -p pytester {options}", INNER_RUNS)
-    assert (await job, reported) == (Verdict(True), []), output.decode()
+    assert (await job, reported) == (JobResult(True), []), output.decode()
 
 
 STUCK = """

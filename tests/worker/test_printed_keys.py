@@ -1,6 +1,6 @@
 """Where a private key in a job's output begins and ends."""
 
-from tollgate.worker.printed_secrets import PrintedSecrets
+from tollgate.worker.secrets.masking import PrintedSecrets
 
 DIGITS = "0123456789abcdef" * 4
 

@@ -1,17 +1,15 @@
 """A job is given the quarantined tests, and real pytest and Go excuse those and no others."""
 
-import re
 import shutil
-from pathlib import Path
 
 import pytest
 
+from tests.recipes import in_shard
 from tests.worker.jobs import run_to_the_end, shell_runner
 from tests.worker.test_presets import PYTEST
 from tests.worker.test_result_caches import compiled, home  # noqa: F401
-from tollgate.worker.runner import Verdict
+from tollgate.worker.runner import JobResult
 
-MANUAL = Path(__file__).parents[2] / "docs/quarantine.md"
 PYTHON = """
 import unittest, pytest
 def test_good(): pass
@@ -44,10 +42,6 @@ async def run(folder, command, files, *quarantined, pinned=None, **job):
     return *await run_to_the_end(runner), named
 
 
-def recipe(tool, language="sh"):
-    return re.search(rf"(?s)### {tool}\n.*?```{language}\n(.*?)```", MANUAL.read_text())[1]
-
-
 async def check_recipe(folder, command, files, tool, bad, good, gone):
     for listed in [], [good, gone, "$(false) .*"]:
         verdict, output, _ = await run(folder, command, files, *listed, test_output=tool)
@@ -55,7 +49,7 @@ async def check_recipe(folder, command, files, tool, bad, good, gone):
     # Later runs find the caches of earlier ones.
     for listed, fared in ([bad, gone], ((), (0,))), ([good, bad], ((0,), (1,))), ([good, bad], ((0,), (1,))):
         verdict, output, named = await run(folder, command, files, *listed, test_output=tool)
-        assert (verdict, named) == (Verdict(True, None, (), *fared), []), output
+        assert (verdict, named) == (JobResult(True, None, (), *fared), []), output
     verdict, output, _ = await run(folder, command, files, test_output=tool)
     assert (verdict.passed, verdict.test) == (False, bad), output
 
@@ -66,13 +60,13 @@ async def test_any_job_finds_the_names_in_a_file_and_may_tell_how_they_fared(tmp
         """test -f "$TOLLGATE_QUARANTINE" && sed '1s/^/[tollgate] PASSED /; 2s/^/[tollgate] EXCUSED /' """
     )
     verdict, output, _ = await run(tmp_path, f'{command} "$TOLLGATE_QUARANTINE"', {}, *names)
-    assert verdict == (Verdict(True, None, (), (0,), (1,)) if names else Verdict(True)), output
+    assert verdict == (JobResult(True, None, (), (0,), (1,)) if names else JobResult(True)), output
 
 
 async def test_the_exit_status_decides_if_a_job_ignores_the_list(tmp_path):
     command = "echo '--- FAIL: TestBad'; exit 1"
     verdict, _, _ = await run(tmp_path, command, {}, "TestBad", test_output="go")
-    assert verdict == Verdict(False, "TestBad", (), (), (0,))
+    assert verdict == JobResult(False, "TestBad", (), (), (0,))
 
 
 @pytest.mark.parametrize(("options", "tool"), [("-x", None), ("-n 2", "pytest"), ("-v", "pytest")])
@@ -80,7 +74,7 @@ async def test_pytest_runs_them_and_passes_with_no_edit_of_the_job(tmp_path, opt
     names = [f"test_a.py::{each}" for each in ("test_good", *FAILING, "test_gone")]
     job = {"test_output": tool, "failure_pattern": "^FAILED"}
     verdict, output, named = await run(tmp_path, f"{PYTEST} {options}", {"test_a.py": PYTHON}, *names, **job)
-    assert (verdict, named) == (Verdict(True, None, (), (0,), (1, 2, 3, 4, 5)), []), output
+    assert (verdict, named) == (JobResult(True, None, (), (0,), (1, 2, 3, 4, 5)), []), output
     assert "the reason" in output
 
 
@@ -116,6 +110,22 @@ SHARED = (
 async def test_pytest_excuses_nothing_that_may_hide_another_break(tmp_path, before, files):
     verdict, output, _ = await run(tmp_path, before + PYTEST, files, "test_a.py")
     assert not verdict.passed, output
+
+
+@pytest.mark.parametrize("body", ["pass", "self.fail()"])
+@pytest.mark.parametrize(
+    ("base", "method"),
+    [
+        ("TestCase", "def tearDown(self): raise OSError"),
+        ("TestCase", "def setUp(self): self.addCleanup(int, 'x')"),
+        ("IsolatedAsyncioTestCase", "async def asyncTearDown(self): raise OSError"),
+    ],
+    ids=["tearDown", "a cleanup", "asyncTearDown"],
+)
+async def test_pytest_does_not_excuse_the_teardown_of_a_unittest(tmp_path, base, method, body):
+    text = f"import unittest\nclass TestA(unittest.{base}):\n {method}\n def test_it(self): {body}"
+    verdict, output, _ = await run(tmp_path, PYTEST, {"test_a.py": text}, "test_a.py::TestA::test_it")
+    assert not verdict.passed and "test_it" in output, output
 
 
 INHERITED = {
@@ -157,4 +167,4 @@ async def test_pytest_excuses_only_that_very_test_and_only_if_its_code_is_watche
 async def test_the_recipe_for_go(tmp_path, home, compiled):  # noqa: F811
     shutil.copytree(compiled, home / ".cache/go-build")
     files = {"go.mod": "module m/a\ngo 1.20\n", "a_test.go": GO}
-    await check_recipe(tmp_path, recipe("Go"), files, "go", "TestBad", "TestGood", "TestGone")
+    await check_recipe(tmp_path, in_shard("Go"), files, "go", "TestBad", "TestGood", "TestGone")

@@ -11,7 +11,7 @@ import pytest
 from tests.pool.rig import until
 from tests.worker.jobs import run_to_the_end, shell_runner
 from tollgate.worker.sandbox.isolation import Isolation
-from tollgate.worker.shell.result_caches import MARKER, ShortRunSigns
+from tollgate.worker.shell.switches import MARKER, ShortRunSigns
 
 # Go takes no notice of a file outside the module, as it takes none of a service.
 GO_TEST = """package a

@@ -14,14 +14,14 @@ import pytest
 import tollgate
 from tests.pool.rig import until
 from tests.worker.jobs import shell_runner, start
-from tollgate.base.config import load_config
+from tollgate.base.config_file import load_config
 from tollgate.base.errors import TollgateError
 from tollgate.git.command import environment
 from tollgate.runtime.private_paths import gate_paths, outermost, private_paths, remember_private
-from tollgate.worker.runner import Verdict
+from tollgate.worker.reaper.mounter import Mounter
+from tollgate.worker.reaper.namespaces import INIT
+from tollgate.worker.runner import JobResult
 from tollgate.worker.sandbox.isolation import Isolation
-from tollgate.worker.sandbox.mounter import Mounter
-from tollgate.worker.sandbox.namespaces import INIT
 from tollgate.worker.sandbox.sandbox import Sandbox
 
 SECRET = "hush-0123456789abcdef"
@@ -44,7 +44,7 @@ def write(path, text=SECRET):
 
 async def output_of(folder, command, **options):
     job, output = start(folder, command, **options)
-    assert await job == Verdict(True), output
+    assert await job == JobResult(True), output
     return output.decode()
 
 
@@ -249,7 +249,7 @@ async def test_a_stopped_gates_files_are_hidden_for_as_long_as_it_has_tokens(tmp
     token, log = write(tmp_path / "other/tokens/admin"), write(tmp_path / "data/log")
     script = (
         "import sys, pathlib; from tollgate.runtime.private_paths import declare_role\n"
-        "from tollgate.base.config import load_config\n"
+        "from tollgate.base.config_file import load_config\n"
         "folder, file = map(pathlib.Path, sys.argv[1:]); declare_role(folder, file, load_config(file))"
     )
     subprocess.run([sys.executable, "-c", script, log.parent, file], check=True)  # noqa: ASYNC221
@@ -319,7 +319,7 @@ async def test_gits_store_of_passwords_stays_hidden_when_git_writes_it_anew(tmp_
     approval = f"protocol=https\nhost=localhost\nusername=me\npassword={SECRET}\n"
     subprocess.run(["git", "credential", "approve"], input=approval.encode(), check=True)  # noqa: ASYNC221
     (tmp_path / "written").touch()
-    assert await job == Verdict(True)
+    assert await job == JobResult(True)
     assert SECRET.encode() not in output
     assert (home / ".ccache/file").exists()
 
@@ -420,7 +420,7 @@ async def test_a_job_cannot_change_the_gates_python_through_the_cache_that_it_ca
 async def test_a_job_fails_though_the_machines_shell_has_job_control(tmp_path, monkeypatch):
     monkeypatch.setattr("tollgate.worker.sandbox.isolation.INIT", ("/bin/bash", *INIT[1:]))
     monkeypatch.setenv("SHELLOPTS", "monitor")
-    assert await start(tmp_path, "sleep 0.2; exit 1")[0] == Verdict(False)
+    assert await start(tmp_path, "sleep 0.2; exit 1")[0] == JobResult(False)
 
 
 async def test_a_store_outside_the_home_stays_hidden_when_git_replaces_it(tmp_path, home):
@@ -431,4 +431,4 @@ async def test_a_store_outside_the_home_stays_hidden_when_git_replaces_it(tmp_pa
     await until(lambda: output)
     write(store.with_name("store.lock"), SECRET).replace(store)
     (tmp_path / "replaced").touch()
-    assert (await job, output) == (Verdict(True), b"\n")
+    assert (await job, output) == (JobResult(True), b"\n")

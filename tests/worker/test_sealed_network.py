@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import os
+import re
 import shlex
 import socket
 import sys
@@ -23,14 +24,13 @@ from tests.worker.own_host import output_on_own_host
 from tests.worker.test_like_a_shell import passes_in_user_namespace
 from tollgate.local.ports import reserve_ports
 from tollgate.packs.faults import TreeFault
-from tollgate.worker.runner import Verdict
-from tollgate.worker.sandbox import sealing
-from tollgate.worker.sandbox.isolation import Isolation
-from tollgate.worker.sandbox.sealing import why_unsealed
+from tollgate.worker.runner import JobResult
+from tollgate.worker.sandbox import isolation as isolation_module
+from tollgate.worker.sandbox.isolation import Isolation, why_unsealed
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can make a host")
 pytestmark = pytest.mark.skipif(
-    not os.access(sealing.TUN, os.W_OK), reason="only root can open a tunnel here"
+    not os.access(isolation_module.TUN, os.W_OK), reason="only root can open a tunnel here"
 )
 _HELPERS = """
 import contextlib, os, socket, sys, time
@@ -57,7 +57,7 @@ def python(code):
 
 async def output_of(folder, code, **options):
     job, output = start(folder, python(code), **options)
-    assert await job == Verdict(True), output
+    assert await job == JobResult(True), output
     return output.decode()
 
 
@@ -103,7 +103,7 @@ except BlockingIOError:
     calls = f"client, address = {server}; print(client.connect_ex(address) != 0)"
     assert await output_of(tmp_path / "c", calls) == "True\n"
     (tmp_path / "done").touch()
-    assert [(await job, output) for job, output in jobs] == [(Verdict(True), b"up\n")] * 2
+    assert [(await job, output) for job, output in jobs] == [(JobResult(True), b"up\n")] * 2
 
 
 async def test_a_job_reaches_a_service_on_a_udp_port_of_every_address(tmp_path):
@@ -137,7 +137,7 @@ async def test_and_is_refused_at_another_so_that_a_client_of_localhost_tries_the
 async def test_a_services_port_is_taken_as_it_is_in_a_clone(tmp_path):
     with service(("127.0.0.1", 0)) as address:
         job, output = start(tmp_path, python(f"socket.create_server({address})"))
-        assert await job == Verdict(False)
+        assert await job == JobResult(False)
         assert b"Address already in use" in output
 
 
@@ -161,7 +161,7 @@ while not socket.socket().connect_ex(address):
         (tmp_path / "number").symlink_to(str(port))
         (tmp_path / "port").touch()
         await until(lambda: b"service" in output or job.done())
-    assert await job == Verdict(True), output
+    assert await job == JobResult(True), output
 
 
 async def test_a_service_gets_all_the_data_and_answers_after_its_end(tmp_path):
@@ -202,7 +202,7 @@ async def test_a_job_reaches_a_new_unix_socket_in_a_listed_folder_at_its_first_t
         await until(lambda: output)
         with service(f"{folder}/db.sock", socket.AF_UNIX):
             (tmp_path / "made").touch()
-            assert await job == Verdict(True), output
+            assert await job == JobResult(True), output
 
 
 def reaching(path, tmp_path, marker):
@@ -279,7 +279,7 @@ async def test_a_new_socket_stays_out_of_reach_if_it_would_have_at_the_start(tmp
             with service(path, socket.AF_UNIX), service(f"{later}/a", socket.AF_UNIX, says("a")):
                 await until(lambda: job.done() or (tmp_path / "waits-for-b").exists())
                 with service(f"{later}/b", socket.AF_UNIX, says("b")):
-                    assert await job == Verdict(True), output
+                    assert await job == JobResult(True), output
 
 
 async def test_also_through_a_link_in_the_temporary_folder(tmp_path):
@@ -334,6 +334,17 @@ print(fetch("127.0.0.53", {own_host.GREETING_PORT}), ask("127.0.0.53", {own_host
 
 @needs_root
 @pytest.mark.parametrize("account", own_host.ACCOUNTS)
+def test_a_job_reaches_an_ipv6_address_that_only_the_machines_link_has(tmp_path, account):
+    code = f"""
+print(fetch(host := "{own_host.WORLD_ON_LINK}%ours", {own_host.GREETING_PORT}))
+(client := socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)).settimeout(30)
+client.connect(socket.getaddrinfo(host, {own_host.ECHO_PORT})[0][4])
+client.send(b"datagram"), print(client.recv(99))"""
+    assert output_on_own_host(tmp_path, python(code), account=account) == "b'outside'\nb'datagram'\n"
+
+
+@needs_root
+@pytest.mark.parametrize("account", own_host.ACCOUNTS)
 def test_jobs_that_send_from_one_udp_port_each_get_their_own_answers(tmp_path, account):
     code = f"""
 (own := socket.socket(type=socket.SOCK_DGRAM)).bind(("0.0.0.0", 5000)), own.settimeout(30)
@@ -342,6 +353,14 @@ def echo():
 echo(), os.mkdir("{tmp_path}/" + sys.argv[1]), wait_for("{tmp_path}/b"), echo()"""
     seen = output_on_own_host(tmp_path, f"{python(code)} a", f"{python(code)} b", account=account)
     assert seen.split() == ["a", "a", "b", "b"]
+
+
+@needs_root
+def test_the_machine_keeps_a_jobs_silent_connection_alive(tmp_path):
+    code = f"""
+silent = socket.create_connection(("{own_host.WORLD}", {own_host.DIGEST_PORT}))
+print(fetch("127.0.0.53", {own_host.TIMERS_PORT}))"""
+    assert re.search(r"keepalive,(1min|\d+sec),", output_on_own_host(tmp_path, python(code)))
 
 
 @needs_root
@@ -455,7 +474,7 @@ def test_a_worker_says_why_it_cannot_seal(tmp_path, monkeypatch):
         (tmp_path / "engine").touch()
         assert "containers" in why_unsealed(Isolation(show=(tmp_path,)))
     with monkeypatch.context() as patch:
-        patch.setattr(sealing, "TUN", tmp_path / "missing")
+        patch.setattr(isolation_module, "TUN", tmp_path / "missing")
         assert "mode 666" in why_unsealed(Isolation())
     (bwrap := tmp_path / "bwrap").write_text("#!/bin/sh\necho not today >&2; exit 1")
     bwrap.chmod(0o755)
@@ -464,7 +483,7 @@ def test_a_worker_says_why_it_cannot_seal(tmp_path, monkeypatch):
 
 
 async def test_a_job_without_a_network_of_its_own_still_has_its_own_files(tmp_path, monkeypatch):
-    monkeypatch.setattr(sealing, "TUN", tmp_path / "missing")
+    monkeypatch.setattr(isolation_module, "TUN", tmp_path / "missing")
     assert shell_runner(tmp_path, "").sandbox.why_unsealed
     code = "os.mkdir('/tmp/left-by-a-job'), print(os.readlink('/proc/self/ns/net'))"
     for _ in range(2):

@@ -17,9 +17,10 @@ from tests.pool.rig import alive, until
 from tests.worker.jobs import run, shell_runner, start
 from tollgate.base.errors import TollgateError
 from tollgate.worker.checkout.workspace import Workspace
-from tollgate.worker.runner import Verdict
+from tollgate.worker.reaper import reaper
+from tollgate.worker.runner import JobResult
 from tollgate.worker.sandbox.isolation import Isolation
-from tollgate.worker.shell import reaper, runner
+from tollgate.worker.shell import runner
 
 # A child that ignores SIGTERM, and a daemon in a session of its own whose parent has gone.
 BROOD = f"""
@@ -57,7 +58,7 @@ def survivors(folder):
 
 @pytest.mark.parametrize("command", ["exit 1", "exit 4", "no-such-command", "kill -9 $$", "kill 0"])
 async def test_any_ending_but_status_zero_is_a_failure(tmp_path, isolation, command):
-    assert await start(tmp_path, command, isolation)[0] == Verdict(False)
+    assert await start(tmp_path, command, isolation)[0] == JobResult(False)
 
 
 async def test_a_job_is_told_its_shard_and_none_of_the_gates_secrets(tmp_path, isolation, monkeypatch):
@@ -65,7 +66,7 @@ async def test_a_job_is_told_its_shard_and_none_of_the_gates_secrets(tmp_path, i
         monkeypatch.setenv(name, "hush")
     monkeypatch.setenv("TOOLCHAIN", "kept")
     job, output = start(tmp_path, "cat; env >&2", isolation)
-    assert await job == Verdict(True)
+    assert await job == JobResult(True)
     wanted = {
         "TOLLGATE_BUILD=7",
         "TOLLGATE_TREE=abc",
@@ -78,7 +79,7 @@ async def test_a_job_is_told_its_shard_and_none_of_the_gates_secrets(tmp_path, i
 
 
 async def test_a_job_that_passes_leaves_no_process_behind(tmp_path, isolation):
-    assert await start(tmp_path, BROOD, isolation)[0] == Verdict(True)
+    assert await start(tmp_path, BROOD, isolation)[0] == JobResult(True)
     assert not survivors(tmp_path)
 
 
@@ -112,13 +113,13 @@ def holding_a_lock(folder, starter=""):
 
 async def test_a_process_that_could_turn_sigterm_into_a_pass_is_noticed(tmp_path, isolation):
     plain = shell_runner(tmp_path, "sleep 0.3", isolation)
-    assert await run(plain, len) == Verdict(True) and not plain.catches_sigterm()
+    assert await run(plain, len) == JobResult(True) and not plain.catches_sigterm()
     inner = "trap exit TERM; until [ -e $OUTSIDE/end ]; do sleep 0.02; done"
     catching = shell_runner(tmp_path, f"sleep 0.3; setsid --wait sh -c '{inner}'; true", isolation)
     job = asyncio.create_task(run(catching, len))
     await until(catching.catches_sigterm)
     (tmp_path / "end").touch()
-    assert await job == Verdict(True) and catching.catches_sigterm()
+    assert await job == JobResult(True) and catching.catches_sigterm()
 
 
 @pytest.mark.parametrize("starter", ["", "setsid --wait"])
@@ -167,7 +168,7 @@ async def test_so_is_a_process_of_it_that_has_cleared_its_variables(tmp_path):
 
 
 async def test_an_orphan_that_succeeds_does_not_pass_the_job(tmp_path, isolation):
-    assert await start(tmp_path, "(sleep 0.05 &); sleep 0.3; exit 1", isolation)[0] == Verdict(False)
+    assert await start(tmp_path, "(sleep 0.05 &); sleep 0.3; exit 1", isolation)[0] == JobResult(False)
 
 
 async def test_a_job_outlasts_a_lease_but_not_a_frozen_worker(tmp_path, isolation):
@@ -225,7 +226,7 @@ async def test_a_reaper_serves_the_next_job_with_nothing_of_the_last(tmp_path, m
             patch.setenv(name, "set " * 30_000)
             command = "echo $PPID ${PWD%/*/*} ${#first} $(ls /proc/$$/fd)"
             job, output = start(tmp_path / name, command, Isolation(enabled=False))
-            assert await job == Verdict(True)
+            assert await job == JobResult(True)
         seen.append(output.decode().split())
         if name == "second":
             psutil.Process(int(seen[-1][0])).kill()
@@ -242,22 +243,22 @@ async def test_a_line_that_matches_the_pattern_fails_the_shard_at_once_and_names
     job, _ = start(
         tmp_path, BROOD + "echo FAILED a/b; sleep 600", isolation, failure_pattern=r"^FAILED (?P<test>\S+)"
     )
-    assert await job == Verdict(False, "a/b")
+    assert await job == JobResult(False, "a/b")
     assert not survivors(tmp_path)
 
 
 async def test_the_pattern_outranks_exit_status_zero(tmp_path):
-    assert await start(tmp_path, "printf FAILED", failure_pattern="FAILED")[0] == Verdict(False)
+    assert await start(tmp_path, "printf FAILED", failure_pattern="FAILED")[0] == JobResult(False)
 
 
 async def test_a_junit_report_names_the_failed_test(tmp_path):
     command = """echo '<testcase name="sum"><error/></testcase>' > report.xml; exit 1"""
-    assert await start(tmp_path, command, junit="**/*.xml")[0] == Verdict(False, "sum")
+    assert await start(tmp_path, command, junit="**/*.xml")[0] == JobResult(False, "sum")
 
 
 async def test_all_of_a_large_output_is_read(tmp_path):
     job, output = start(tmp_path, "head -c 20000000 /dev/zero", failure_pattern="FAILED")
-    assert await job == Verdict(True)
+    assert await job == JobResult(True)
     assert len(output) == 20_000_000
 
 
@@ -270,7 +271,7 @@ async def test_a_job_user_cannot_read_the_workers_files(isolation):
         job, output = start(
             folder, "id -un; ! cat $OUTSIDE/token 2>&-", Isolation(enabled=isolation.enabled, user="nobody")
         )
-        assert await job == Verdict(True)
+        assert await job == JobResult(True)
         assert output == b"nobody\n"
 
 
@@ -283,7 +284,7 @@ async def test_a_job_user_reaches_its_checkout_and_the_cache_by_their_full_paths
         (gate / "nodes/worker/cache").mkdir(parents=True)
         command = f'ls "$PWD" {gate}/nodes/worker/cache'
         job, output = start(gate / "nodes", command, Isolation(user="nobody", hide=(gate,)))
-        assert await job == Verdict(True), output
+        assert await job == JobResult(True), output
 
 
 async def test_a_slow_pattern_neither_blocks_the_worker_nor_misses_the_last_line(tmp_path):
@@ -294,7 +295,7 @@ async def test_a_slow_pattern_neither_blocks_the_worker_nor_misses_the_last_line
         began = time.thread_time()
         await asyncio.wait([job], timeout=0.01)
         longest = max(longest, time.thread_time() - began)
-    assert job.result() == Verdict(False, "aa") and b"\naa\n" in output
+    assert job.result() == JobResult(False, "aa") and b"\naa\n" in output
     assert longest < 2
 
 
@@ -303,22 +304,22 @@ async def test_a_failure_in_the_last_line_counts_however_slowly_the_output_is_re
     feed = runner.FailureWatch.feed
     monkeypatch.setattr(runner.FailureWatch, "feed", lambda *given: time.sleep(0.03) or feed(*given))
     job, output = start(tmp_path, "yes | head -c 100000; echo FAILED", failure_pattern="^FAILED")
-    assert await job == Verdict(False)
+    assert await job == JobResult(False)
     assert output.endswith(b"FAILED\n")
 
 
 async def test_a_junit_pattern_that_names_no_file_leaves_the_failure_nameless(tmp_path):
-    assert await start(tmp_path, "false", junit=".")[0] == Verdict(False)
+    assert await start(tmp_path, "false", junit=".")[0] == JobResult(False)
 
 
 @pytest.mark.parametrize(("given", "seen"), [(None, b"true\n"), ("woodpecker", b"woodpecker\n")])
 async def test_a_job_is_told_that_it_is_ci(tmp_path, monkeypatch, given, seen):
     monkeypatch.setenv("CI", given) if given else monkeypatch.delenv("CI", raising=False)
     job, output = start(tmp_path, "echo $CI")
-    assert (await job, output) == (Verdict(True), seen)
+    assert (await job, output) == (JobResult(True), seen)
 
 
 async def test_a_job_runs_under_a_python_that_was_built_for_an_old_c_library(tmp_path, monkeypatch):
     monkeypatch.delattr(os, "memfd_create", raising=False)
     monkeypatch.setattr("tollgate.worker.shell.process._idle", [])
-    assert await start(tmp_path, "true")[0] == Verdict(True)
+    assert await start(tmp_path, "true")[0] == JobResult(True)

@@ -17,11 +17,10 @@ from tests.pool.rig import until
 from tests.worker.jobs import run, shell_runner, start
 from tests.worker.test_leftovers import needs_root
 from tollgate.packs.faults import TreeFault
-from tollgate.worker.runner import Verdict
-from tollgate.worker.sandbox import signal_watch
+from tollgate.worker.reaper import reaper, signal_watch
+from tollgate.worker.runner import JobResult
 from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.shell import process as process_module
-from tollgate.worker.shell import reaper
 
 BOTH_WAYS = pytest.mark.parametrize(
     "isolation", [Isolation(), Isolation(enabled=False)], ids=["isolated", "not isolated"]
@@ -79,7 +78,7 @@ async def passes_when_signalled(folder, code, number, isolation, wrapper="", sen
             if process.cmdline()[-1:] == [str(folder)] and process.cmdline()[0] == sys.executable:
                 send(process.pid, number)
     try:
-        assert await job == Verdict(True), output
+        assert await job == JobResult(True), output
     except TreeFault as fault:
         assert "told it to end" in str(fault)
         return False
@@ -118,7 +117,7 @@ async def test_nor_after_a_signal_to_the_workers_whole_service(tmp_path, either_
             await until(runner.was_signalled)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/jobs.md#signals")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/operate/job-runtime.md#signals")
 async def test_without_bpf_a_signal_to_one_process_is_seen(tmp_path, without_the_kernels_report):
     assert not await passes_when_signalled(tmp_path, WAITS, signal.SIGTERM, Isolation())
 
@@ -164,7 +163,7 @@ while child.poll() is None: time.sleep(0.02)""",
 async def test_however_the_job_takes_the_signal(tmp_path, code, is_isolated):
     assert not await passes_when_signalled(tmp_path, code, signal.SIGTERM, Isolation(enabled=is_isolated))
     for isolation in (Isolation(enabled=False), Isolation()):
-        assert await start(tmp_path, "true", isolation)[0] == Verdict(True)
+        assert await start(tmp_path, "true", isolation)[0] == JobResult(True)
 
 
 @needs_root
@@ -272,7 +271,32 @@ child.terminate(); assert child.wait() == -15"""
 @pytest.mark.parametrize("command", OWN_BUSINESS.values(), ids=OWN_BUSINESS)
 async def test_a_job_may_signal_and_trace_its_own_processes(tmp_path, either_watch, isolation, command):
     job, output = start(tmp_path, command, isolation)
-    assert await job == Verdict(True), output
+    assert await job == JobResult(True), output
+
+
+MISSES_FREES = """import sys, threading
+from tollgate.worker.reaper import signal_watch
+signal_watch._on_free = lambda *tables: []
+watch = signal_watch.SignalWatch()
+for _ in sys.stdin:
+    threads = [threading.Thread(target=int) for _ in range(100)]
+    for each in threads: each.start()
+    for each in threads: each.join()
+    print(watch.is_available, watch.end(), flush=True)"""
+
+
+@needs_root
+def test_a_signal_to_a_stranger_at_the_address_of_an_ended_thread_is_not_the_jobs():
+    """A busy kernel leaves some frees unreported. This watch hears of none."""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([sys.executable, "-c", MISSES_FREES], **pipes) as watcher:
+        for _ in range(20):
+            print(file=watcher.stdin, flush=True)
+            assert watcher.stdout.readline() == "True False\n"
+            for _ in range(20):
+                with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as stranger:
+                    stranger.terminate()
+                    stranger.wait()
 
 
 async def test_a_childs_end_cuts_no_write_short(tmp_path):
@@ -288,4 +312,4 @@ if not os.fork():
     while True: os.read(source, size)
 assert os.write(sink, bytes(size)) == size"""
     job, output = start(tmp_path, python(code))
-    assert await job == Verdict(True), output
+    assert await job == JobResult(True), output

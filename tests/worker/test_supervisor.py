@@ -8,7 +8,7 @@ import pytest
 PROGRAM = """
 import os, signal, sys
 from tollgate.base.errors import TollgateError
-from tollgate.runtime import supervisor
+from tollgate.runtime import process
 
 def child():
     with open(sys.argv[1], "a+") as starts:
@@ -18,8 +18,8 @@ def child():
         raise TollgateError("refused")
     os._exit(1) if step == "die" else os.kill(os.getppid(), signal.SIGTERM)
 
-supervisor.RESTART_SECONDS = 0.05
-supervisor.supervise({"worker": child}, {})
+process.RESTART_SECONDS = 0.05
+process.supervise({"worker": child}, {})
 """
 
 

@@ -14,7 +14,7 @@ from tests.worker.jobs import shell_runner, start
 from tests.worker.test_like_a_shell import passes_in_user_namespace
 from tests.worker.test_sandbox import home, output_of, write  # noqa: F401
 from tollgate.base.errors import TollgateError
-from tollgate.worker.runner import Verdict
+from tollgate.worker.runner import JobResult
 from tollgate.worker.sandbox.isolation import Isolation
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can write there")
@@ -38,7 +38,7 @@ async def test_a_job_finds_nothing_that_a_failed_one_left(tmp_path, home, place)
         (home / name).mkdir(parents=True)
     out = f"{place}/out-{uuid.uuid4().hex}"
     job, output = start(tmp_path, f"mkdir -p {out} && touch {out}/built && ls {out}; false")
-    assert (await job, output) == (Verdict(False), b"built\n")
+    assert (await job, output) == (JobResult(False), b"built\n")
     await output_of(tmp_path, f"! test -e {out}")
     assert subprocess.call(f"test -e {out}", shell=True, cwd=tmp_path / "worker/checkout")  # noqa: ASYNC221
     assert not (tmp_path / "worker/scratch").exists()
@@ -73,7 +73,7 @@ async def test_a_lock_in_a_listed_folder_keeps_a_job_out(tmp_path, monkeypatch, 
     await until(lambda: output)
     await output_of(tmp_path / "b", f"! flock -n {locks}/database true", isolation=isolation)
     (locks / "done").touch()
-    assert await holder == Verdict(True)
+    assert await holder == JobResult(True)
 
 
 async def test_shards_that_write_in_the_home_can_wait_for_each_other(tmp_path, monkeypatch):
@@ -108,7 +108,7 @@ async def test_a_lock_keeps_a_job_out_that_is_not_sealed(tmp_path, home, place):
     (home / ".cache").mkdir()
     with tempfile.TemporaryDirectory(dir=home / ".cache" if "~" in place else None) as lock:
         job, output = start(tmp_path, f"mkdir {place}/$(basename {lock})", sealed=False)
-        assert await job == Verdict(False)
+        assert await job == JobResult(False)
         assert b"File exists" in output
 
 
@@ -124,7 +124,7 @@ async def test_a_job_that_is_not_sealed_can_delete_the_socket_of_an_agent_that_h
 async def test_a_job_gets_no_tmpdir_that_its_container_would_lack(tmp_path, monkeypatch):
     monkeypatch.delenv("TMPDIR")
     job, output = start(tmp_path, "echo ${TMPDIR-unset}")
-    assert (await job, output) == (Verdict(True), b"unset\n")
+    assert (await job, output) == (JobResult(True), b"unset\n")
 
 
 @pytest.mark.parametrize(

@@ -21,12 +21,13 @@ from tests.pool.rig import until
 from tests.worker.jobs import start
 from tests.worker.test_sandbox import SECRET, home, output_of, write  # noqa: F401
 from tollgate.local.ports import reserve_ports
-from tollgate.worker.runner import Verdict
-from tollgate.worker.sandbox import weeding
-from tollgate.worker.sandbox.caches import CACHES
-from tollgate.worker.sandbox.own_servers import OwnServers
+from tollgate.worker.runner import JobResult
+from tollgate.worker.sandbox import pruning
+from tollgate.worker.sandbox.caches import CACHES, account_store
+from tollgate.worker.sandbox.pruning import OwnServers
 
 pytestmark = pytest.mark.usefixtures("home")
+NPM_OPTIONS = "--no-audit --no-fund --no-update-notifier"
 
 
 @pytest.fixture(autouse=True)
@@ -82,6 +83,7 @@ def pack(file, files):
             ".cache/pip/http",
         ),
         *(".cache/uv/archive-v0", ".gradle/caches", ".gradle/wrapper", ".cache/bazel", ".cache/ccache"),
+        ".cache/sccache",
     ],
 )
 async def test_a_cache_lasts_until_another_workers_job(tmp_path, home, place, exists):  # noqa: F811
@@ -89,6 +91,20 @@ async def test_a_cache_lasts_until_another_workers_job(tmp_path, home, place, ex
         write(home / place / "old", "old\n")
     await output_of(tmp_path / "a", f"mkdir -p ~/{place} && echo new > ~/{place}/new")
     assert await output_of(tmp_path / "b", f"cd ~/{place}; cat new old 2>&-; :") == "new\n" + "old\n" * exists
+
+
+async def test_but_not_what_was_written_through_an_overlay_that_a_crash_left_behind(tmp_path, home):  # noqa: F811
+    write(home / ".cache/pip/http/old", "old\n")
+    await output_of(tmp_path, "cd ~/.cache/pip/http; : > old; : > new")
+    [files] = account_store().glob("*/loan-*/pip-*/files")
+    files.with_name("work").joinpath("work/incompat/volatile").mkdir(parents=True)
+    assert await output_of(tmp_path, "cd ~/.cache/pip/http; ls; cat old") == "old\nold\n"
+
+
+async def test_nor_what_bun_adds_since_it_keeps_a_tarball_under_its_path(tmp_path, home):  # noqa: F811
+    write(home / ".bun/install/cache/old")
+    await output_of(tmp_path, "touch ~/.bun/install/cache/new")
+    assert await output_of(tmp_path, "ls ~/.bun/install/cache") == "old\n"
 
 
 @pytest.mark.parametrize(
@@ -107,13 +123,22 @@ async def test_a_job_finds_no_daemon_of_the_machines_gradle(tmp_path, home, seal
     assert await output_of(tmp_path, "cd ~/.gradle/daemon; ls; mkdir 9.0", sealed=sealed) == ""
 
 
-async def test_two_jobs_never_have_gradles_cache_at_once(tmp_path, monkeypatch):
+async def test_cached_compilers_preprocess_each_file_unless_the_worker_says_otherwise(tmp_path, monkeypatch):
+    command = "env | grep 'CCACHE_.*DIRECT' | sort"
+    assert (await output_of(tmp_path, command)).split() == ["CCACHE_NODIRECT=1", "SCCACHE_DIRECT=false"]
+    monkeypatch.setenv("CCACHE_DIRECT", "1")
+    monkeypatch.setenv("SCCACHE_DIRECT", "true")
+    assert (await output_of(tmp_path, command)).split() == ["CCACHE_DIRECT=1", "SCCACHE_DIRECT=true"]
+
+
+@pytest.mark.parametrize("cache", [".gradle/caches", ".cache/sccache"])
+async def test_two_jobs_never_have_at_once_a_cache_that_takes_one_server(tmp_path, monkeypatch, cache):
     monkeypatch.setenv("TOLLGATE_SHOW", str(write(tmp_path / "talk/file").parent))
     wait = f"echo; until [ -e {tmp_path}/talk/done ]; do sleep 0.02; done"
-    jobs = [start(tmp_path / name, f"flock -n ~/.gradle/caches/lock sh -c '{wait}'") for name in "ab"]
+    jobs = [start(tmp_path / name, f"flock -n ~/{cache}/lock sh -c '{wait}'") for name in "ab"]
     await until(lambda: all(output or job.done() for job, output in jobs))
     (tmp_path / "talk/done").touch()
-    assert await asyncio.gather(*(job for job, _ in jobs)) == [Verdict(True)] * 2
+    assert await asyncio.gather(*(job for job, _ in jobs)) == [JobResult(True)] * 2
 
 
 @pytest.mark.parametrize("sealed", [True, False])
@@ -135,15 +160,24 @@ async def test_mavens_downloads_last_and_what_a_job_has_installed_does_not(tmp_p
     assert [path.name for path in (home / ".m2/repository").iterdir()] == ["own"]
 
 
+@pytest.mark.parametrize(("repository", "lasts"), [("in-tree", False), ("central", True)])
+def test_so_too_where_maven_adds_a_hash_of_the_address_to_a_repositorys_id(tmp_path, repository, lasts):
+    write(tmp_path / "checkout/pom.xml", "<repository><id>in-tree</id><url>file:lib</url></repository>")
+    jar = write(tmp_path / "cache/a/1/a.jar")
+    write(jar.with_name("_remote.repositories"), f"a.jar>{repository}-{'8f' * 20}=\n")
+    pruning.maven(tmp_path / "cache", tmp_path / "checkout")
+    assert jar.exists() == lasts
+
+
 @pytest.mark.parametrize(
-    ("weed", "link"),
-    [(weeding.uv, "sdists-v9"), (weeding.pip, "wheels"), (weeding.maven, "org"), (weeding.npm, "_npx")],
+    ("prune", "link"),
+    [(pruning.uv, "sdists-v9"), (pruning.pip, "wheels"), (pruning.maven, "org"), (pruning.npm, "_npx")],
 )
-def test_weeding_follows_no_link_that_a_job_has_left(tmp_path, weed, link):
+def test_weeding_follows_no_link_that_a_job_has_left(tmp_path, prune, link):
     precious = write(tmp_path / "elsewhere/path/file")
     (tmp_path / "cache").mkdir()
     (tmp_path / "cache" / link).symlink_to(tmp_path / "elsewhere")
-    weed(tmp_path / "cache", tmp_path / "checkout")
+    prune(tmp_path / "cache", tmp_path / "checkout")
     assert precious.exists()
 
 
@@ -162,6 +196,25 @@ async def test_a_second_build_of_npm_downloads_nothing(tmp_path, registry):
     for worker in "ab":
         await output_of(tmp_path / worker, f"echo {{}} > package.json; {command} && test -d node_modules/a")
     assert registry.asked == ["/a.tgz"]
+
+
+@needs("npm")
+async def test_npm_reads_the_trees_own_tarball_though_the_lock_names_an_earlier_one(tmp_path):
+    checkout = write(tmp_path / "worker/checkout/package.json", "{}").parent
+    own = {"package/package.json": json.dumps({"name": "own", "version": "1.0.0"})}
+    pack(checkout / "own.tgz", own)
+    await output_of(tmp_path, f"npm install {NPM_OPTIONS} ./own.tgz")
+    pack(checkout / "own.tgz", own | {"package/index.js": "broken"})
+    assert "EINTEGRITY" in await output_of(tmp_path, f"npm ci {NPM_OPTIONS} 2>&1; :")
+
+
+@needs("npm")
+async def test_and_downloads_again_what_had_the_same_content_as_that_tarball(tmp_path, registry):
+    pack(registry.folder / "a.tgz", {"package/package.json": json.dumps({"name": "a", "version": "1.0.0"})})
+    shutil.copy(registry.folder / "a.tgz", write(tmp_path / "worker/checkout/package.json", "{}").parent)
+    install = f"npm install {NPM_OPTIONS} --prefer-offline"
+    await output_of(tmp_path, f"{install} ./a.tgz && {install} {registry.url}/a.tgz")
+    await output_of(tmp_path, f"npm ci {NPM_OPTIONS} --prefer-offline && test -d node_modules/a")
 
 
 # It makes a wheel of value.py, and needs nothing from an index.
@@ -248,6 +301,18 @@ def wheel_for(installer, option):
     return publish
 
 
+@needs("uv")
+@pytest.mark.parametrize("option", ["--no-index --find-links dist/own", "--index-url file://$PWD/dist"])
+async def test_uv_installs_the_wheel_that_this_job_has_in_a_folder(tmp_path, option):
+    link = '<a href="own-1-py3-none-any.whl">own-1-py3-none-any.whl</a>'
+    for value in ("first", "second"):
+        shutil.rmtree(checkout := tmp_path / "worker/checkout", ignore_errors=True)
+        (folder := checkout / "dist").mkdir(parents=True)
+        command = wheel_for(UV, f"{option} own")(folder, "", value)
+        write(folder / "own/index.html", link)
+        assert value in await output_of(tmp_path, command)
+
+
 def package_for_npm(folder, url, value):
     own = {"name": "own", "version": "1.0.0"}
     pack(folder / "own.tgz", {"package/package.json": json.dumps(own), "package/value": value})
@@ -280,21 +345,21 @@ async def test_a_version_that_a_job_has_served_to_itself_reaches_no_later_job(tm
 
 
 @pytest.mark.parametrize(
-    ("weed", "record", "download"),
+    ("prune", "record", "download"),
     [
-        (weeding.cargo, "index/localhost-1/config.json", "src/localhost-1/own-1/lib.rs"),
-        (weeding.gradle, "modules-2/metadata-2/resource-at-url.bin", "modules-2/metadata-2/descriptors/own"),
-        (weeding.maven, "../checkout/.mvn/settings.xml", "own/1/own.jar"),
+        (pruning.cargo, "index/localhost-1/config.json", "src/localhost-1/own-1/lib.rs"),
+        (pruning.gradle, "modules-2/metadata-2/resource-at-url.bin", "modules-2/metadata-2/descriptors/own"),
+        (pruning.maven, "../checkout/.mvn/settings.xml", "own/1/own.jar"),
     ],
     ids=["cargo", "gradle", "maven"],
 )
 @pytest.mark.parametrize("server", ["the machine's", "a job's"])
-def test_nor_from_the_caches_of_larger_tools(tmp_path, registry, weed, record, download, server):
+def test_nor_from_the_caches_of_larger_tools(tmp_path, registry, prune, record, download, server):
     url = registry.url if server == "the machine's" else f"http://localhost:{reserve_ports(1)}"
     file = write((cache := tmp_path / "cache") / download)
     write(file.with_name("_remote.repositories"), "own.jar>mine=")
     write(cache / record, f"<mirror><id>mine</id><url>{url}/a</url></mirror>")
-    weed(cache, tmp_path / "checkout")
+    prune(cache, tmp_path / "checkout")
     assert file.exists() == (server == "the machine's")
 
 
@@ -324,3 +389,21 @@ async def test_nor_does_a_module_that_it_has_published_for_go(tmp_path):
                 "example.test/own@v1.0.0/a.go", f'package main; func main() {{ print("{value}") }}'
             )
         assert value in await output_of(tmp_path / value, command)
+
+
+UNSEEN_HEADER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Go's key leaves it out")
+
+
+@needs("go")
+@needs("gcc")
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize(
+    "remedy", [pytest.param("", marks=UNSEEN_HEADER), "CGO_CPPFLAGS=-DTREE={tree}"], ids=["plain", "remedy"]
+)
+async def test_go_compiles_again_after_an_edit_of_a_c_header_in_another_folder(tmp_path, remedy):
+    checkout = write(tmp_path / "worker/checkout/go.mod", "module m").parent
+    write(checkout / "a.go", 'package main\n// #include "c/a.h"\nimport "C"\nfunc main() { print(C.A) }')
+    for value in ("first", "second"):
+        write(checkout / "c/a.h", f'#define A "{value}"')
+        command = f"{remedy.format(tree=value)} CGO_ENABLED=1 CC=gcc go run ."
+        assert value in await output_of(tmp_path, command)

@@ -14,8 +14,7 @@ from tests.worker import own_host
 from tests.worker.jobs import start as start_job
 from tests.worker.test_node import node, start  # noqa: F401
 from tests.worker.test_sealed_network import needs_root, python
-from tollgate.base.confinement import Confinement
-from tollgate.protocol.messages import Greet, Limit, Order, Start, StartTry, Stop
+from tollgate.protocol.messages import Confinement, Greet, Limit, Start, StartTry, Stop, WorkerCommand
 from tollgate.worker import shard
 
 # ruff: noqa: F811
@@ -43,7 +42,7 @@ def sealing_node(node, monkeypatch):
 
 def test_a_worker_that_knows_no_tries_cannot_read_the_order():
     order = msgspec.msgpack.encode(start_try())
-    assert isinstance(msgspec.msgpack.decode(order, type=Order), StartTry)
+    assert isinstance(msgspec.msgpack.decode(order, type=WorkerCommand), StartTry)
     with pytest.raises(msgspec.ValidationError):
         msgspec.msgpack.decode(order, type=Start | Stop | Limit | Greet)
 

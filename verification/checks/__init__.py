@@ -51,9 +51,10 @@ def coverage(run: Run) -> dict[str, object]:
         "retried changes": dict(Counter(c["state"] for c in run.changes.values() if run.retried_by(c))),
         "verdicts that came before their proof": sum(map(run.failed_early, run.changes.values())),
         "verdicts overturned": sum(c.get("confirmation") == "overturned" for c in run.changes.values()),
+        "changes that returned": dict(Counter(c["state"] for c in run.changes.values() if c.get("retry_of"))),
         "reverts made": dict(Counter(c["state"] for c in run.changes.values() if reverted(c))),
         "leaders' terms": len({status["epoch"] for status in statuses if status["leader"]}),
-        "longest queue": max((status["queued"] for status in statuses), default=0),
+        "longest queue": max((status["queued"] or 0 for status in statuses), default=0),
         "pauses seen": dict(Counter(" ".join(s["paused"].split()[:3]) for s in statuses if s["paused"])),
         "stalls seen": dict(
             Counter(" ".join(s["stalled"].split()[-6:]) for s in statuses if s.get("stalled"))

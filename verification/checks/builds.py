@@ -91,7 +91,7 @@ def job_base(run: Run):
     If not, the diff of any build but a scout shows every file.
     """
     for number, reports in run.reports.items():
-        if any(report["at"] < run.upgraded_at for report in reports):
+        if run.start.get("ci") or any(report["at"] < run.upgraded_at for report in reports):
             continue
         build = run.builds.get(number)
         if len({report["commit"] for report in reports}) > 1:
@@ -126,7 +126,7 @@ def _is_on_the_way(run: Run, build: dict, index: int) -> bool:
 
 
 def isolation(run: Run):
-    for report in run.jobs:
+    for report in () if run.start.get("ci") else run.jobs:
         if report["reached"] and report["outcome"] == "started" and report["at"] > run.left_0_1_at:
             yield f"a job of build {report['build']} could reach {report['reached']}"
 

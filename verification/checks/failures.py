@@ -102,9 +102,14 @@ def _has_defect(run: Run, change: dict) -> bool:
 
 
 def outages_blame_nobody(run: Run):
-    """One may meet the short rule. That verdict must then be overturned without ever being confirmed."""
+    """One may meet the short rule. That verdict must then be overturned without ever being confirmed.
+
+    No control meets an outage that is aimed at the change's own test, so that overturn may come later.
+    """
     for change in run.ended("failed", "tests", "timeout"):
-        if run.failed_early(change) and change["confirmation"] == "overturned" and not change["upheld_by"]:
+        is_aimed_at = any("/aimed-" in path for path in run.files(change["commit"]))
+        is_unconfirmed = run.failed_early(change) and not change["upheld_by"]
+        if change.get("confirmation") == "overturned" and (is_unconfirmed or is_aimed_at):
             continue
         if run.results(change["build"], "outage", "stuck") and not _has_defect(run, change):
             yield f"the good change {change['id']} was failed by an outage, in build {change['build']}"

@@ -15,6 +15,8 @@ def _early(run: Run) -> list[dict]:
 def short_rule(run: Run):
     """By the jobs' own reports. A small pool has the four steps first, and makes up only its counts later."""
     for change in _early(run):
+        if run.start.get("ci"):
+            yield f"change {change['id']} was failed early on a team's own CI"
         proof = failures.Proof(change, change["build"], run.proven_by(change))
         if run.prefix(change) is None or (
             failures.is_in_turn(run, proof) and failures.has_last_control(run, proof)
@@ -46,6 +48,21 @@ def _waits_behind(run: Run, suspect: dict, number: int, due: float) -> bool:
     return any(run.reached(build, held[:count]) == run.prefix(suspect) for count in range(len(held)))
 
 
+def _may_stay_out(run: Run, change: dict) -> bool:
+    """It says why, and it was withdrawn, its work was approved anew, or main has lost what it is built on."""
+    later = (each for each in run.changes.values() if each["seq"] > change["seq"])
+    is_replaced = any(
+        change["commit"] in run.lineage(each["commit"])
+        and (
+            each["commit"] == change["commit"]
+            or run.acknowledged_at(each["id"]) > run.ending(change["id"])[0]
+        )
+        for each in later
+    )
+    is_unfounded = run.lost_its_ground(change["commit"], len(run.line) - 1)
+    return bool(change["no_return"] and (run.withdrawals[change["id"]] or is_replaced or is_unfounded))
+
+
 def pending_ends(run: Run):
     """The recorder waits for that before its last reading."""
     for change in _early(run):
@@ -54,8 +71,8 @@ def pending_ends(run: Run):
             yield f"the verdict on change {number} was still pending at the end"
         elif change["confirmation"] == "confirmed" and not change["upheld_by"]:
             yield f"the verdict on change {number} was confirmed by no proof"
-        elif not (change["upheld_by"] or change["retried_as"] or change["no_return"]):
-            yield f"the pending verdict on change {number} was overturned, and nothing followed"
+        elif not (change["upheld_by"] or change["retried_as"] or _may_stay_out(run, change)):
+            yield f"change {number} was cleared while pending, and did not return: {change['no_return']}"
         later = (call["reply"] for call in calls if call["sent"] > run.confirmed_by(change))
         # A restore may lose a confirmation that the origin had yet to take.
         if any(view["confirmation"] == "pending" for view in later) and not run.outages("store"):

@@ -9,9 +9,9 @@ class Record:
         self.on_main, self.changes = set(on_main), changes
 
     def is_cleared(self, number: int) -> bool:
-        """It was merged by hand, or the last act is a request and nobody objects."""
+        """It was merged by hand, or the last act is a request, nobody objects and its tests pass."""
         acts = [each["act"] for each in self.acts[number]]
-        return acts[-1] == "merge" or (acts[-1] == "request" and "objection" not in acts)
+        return acts[-1] == "merge" or (acts[-1] == "request" and not {"objection", "broken"} & set(acts))
 
     def may_land(self, commit: str) -> bool:
         """Each pull request that has had it as its head is cleared, and still holds it."""

@@ -72,19 +72,19 @@ class Team:
         path = f"/users/{self.names['gate']}/tokens"
         return self.call("gate", "POST", path, {"name": "gate", "scopes": scopes})["sha1"]
 
-    def changes(self) -> list[dict]:
+    def read(self, path: str) -> dict | None:
+        """From any of the gate's coordinators."""
         manifest = self.gate.manifest
-        url = f"{manifest['api'][0]}/v1/changes?state=all&limit=1000"
+        url = f"{secrets.choice(manifest['api'])}/v1/{path}"
         request = urllib.request.Request(url, headers={"Authorization": f"Bearer {manifest['token']}"})
+        try:
+            with _OPENER.open(request, timeout=PATIENCE_SECONDS) as response:
+                return json.load(response)
+        except OSError:
+            return None
 
-        def read() -> dict | None:
-            try:
-                with _OPENER.open(request, timeout=PATIENCE_SECONDS) as response:
-                    return json.load(response)
-            except OSError:
-                return None
-
-        return eventually(read)["changes"]
+    def changes(self) -> list[dict]:
+        return eventually(lambda: self.read("changes?state=all&limit=1000"))["changes"]
 
     def on_main(self) -> list[str]:
         git(self.clone, "fetch", self.git_url("admin"), "main:main")
@@ -97,20 +97,21 @@ class Pull:
     # Its check passes only after the faults.
     is_slow = False
 
-    def __init__(self, team: Team, *beneath: "Pull", linted: bool = True) -> None:
-        self.team, self.branch, self.number = team, f"work-{secrets.token_hex(4)}", 0
+    def __init__(self, team: Team, *beneath: "Pull", linted: bool = True, file: str = "") -> None:
+        self.team, self.branch, self.number, self.file = team, f"work-{secrets.token_hex(4)}", 0, file
         self._commit([each.head for each in beneath] or [team.root])
         details = {"head": self.branch, "base": "main", "title": self.branch}
         self.number = team.ask("author", "POST", "/pulls", details)["number"]
         team.pulls.append(self)
         self.lint("success" if linted else "pending")
-        self._note("head")
+        self._note("broken" if file == "broken" else "head")
 
     def _commit(self, parents: list[str]) -> None:
         clone, ref = self.team.clone, f"refs/heads/{self.branch}"
         # A commit starts from its first parent's tree, so a merge has to bring the other's files itself.
         others = [git(clone, "ls-tree", "--name-only", each).split() for each in parents[1:]]
-        names = [secrets.token_hex(4), *(name for each in others for name in each if name != "README")]
+        names = [name for each in others for name in each if name != "README"]
+        names += [secrets.token_hex(4), *self.file.split()]
         self.head = write_commit(clone, ref, "author", {name: name for name in names}, parents)
         self.holds = git(clone, "rev-list", self.head).split()
         git(clone, "push", "--force", self.team.git_url("author"), ref)

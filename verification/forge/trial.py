@@ -3,9 +3,12 @@
 import gzip
 import json
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from verification.evidence import grouped
+from verification.forge import load
 from verification.forge.checks import CHECKS, Record
 from verification.forge.stories import STORIES
 from verification.forge.team import Pull, Team, eventually
@@ -21,11 +24,12 @@ def _connect(gate: LocalGate) -> None:
     gate.cli("gitea", "connect", "--config", gate.folder / "tollgate.toml")
 
 
-def _start(team: Team, settings: Path) -> None:
+def _start(team: Team, settings: Path, outages: Path | None) -> None:
     repo = f'url = "{team.git_url("gate")}"\ncommitter_email = "{team.names["gate"]}@example.com"'
     gitea = f'url = "{team.url}"\nrepo = "{team.repo}"\nsync_seconds = {SYNC_SECONDS}'
-    settings.write_text(f"[repo]\n{repo}\n[gitea]\n{gitea}\n")
-    team.gate.up("--config", settings, "--job", "true")
+    shown = f'[security]\nshow_to_jobs = ["{outages}"]\n' if outages else ""
+    settings.write_text(f"[repo]\n{repo}\n[gitea]\n{gitea}\n{shown}")
+    team.gate.up("--config", settings, "--job", *((load.job(outages), *load.SHAPE) if outages else ["true"]))
     (team.gate.folder / "tokens/gitea").write_text(team.gate_token())
     _connect(team.gate)
 
@@ -51,18 +55,22 @@ def _play(team: Team) -> None:
     gate.cli("resume", "--dir", gate.folder)
 
 
-def run(options) -> dict[str, list[str]]:
-    """Returns the breaches of each check."""
+def run(options) -> tuple[dict[str, list[str]], dict[str, object]]:
+    """Returns the breaches of each check, and what the run put to the test."""
     folder = options.folder.resolve()
-    folder.mkdir(parents=True)
+    (outages := folder / "outages").mkdir(parents=True)
     gate, tape = LocalGate(folder / "gate", options.tollgate), Tape(folder)
     team = Team(options.gitea, options.admin_file.read_text().strip(), gate, tape, folder / "clone.git")
     try:
-        _start(team, folder / "settings.toml")
-        _play(team)
+        _start(team, folder / "settings.toml", outages if options.load else None)
+        if options.load:
+            load.play(team, outages, options.load, options.seed)
+        else:
+            _play(team)
         tape.close()
         with gzip.open(folder / "record.jsonl.gz") as lines:
-            acts = [json.loads(line) for line in lines]
+            entries = grouped(map(json.loads, lines), lambda entry: entry["kind"])
+        acts = entries["act"]
         due = set(Record(acts, [], []).due().values())
         eventually(lambda: due.issubset(team.on_main()), options.drain)
         time.sleep(QUIET_SECONDS)
@@ -70,4 +78,6 @@ def run(options) -> dict[str, list[str]]:
         record = Record(acts, team.on_main(), team.changes())
     finally:
         gate.down()
-    return {check.__name__: list(check(record)) for check in CHECKS}
+    endings = Counter(each["confirmation"] or each["state"] for each in record.changes)
+    figures = {"pull requests": len(record.acts), "changes": dict(endings), "faults": len(entries["fault"])}
+    return {check.__name__: list(check(record)) for check in CHECKS}, figures if options.load else {}

@@ -3,10 +3,11 @@
 import math
 import statistics
 
+from tollgate.core.state_view import StateView
+
 from experiments.whole_queue_blame.inference.rates import Rates
 from experiments.whole_queue_blame.inference.table import Moment
 from experiments.whole_queue_blame.tuning import Tuning
-from tollgate.core.state_view import StateView
 
 
 class Clock:

@@ -3,10 +3,11 @@
 import math
 from collections.abc import Iterable
 
-from tollgate.base.config import Queue
-from tollgate.base.projects import projects_of
-from tollgate.core.model import Candidate
 from tollgate.core.state_view import StateView
+
+from tollgate.base.config import Queue
+from tollgate.base.paths import projects_of
+from tollgate.core.model import Candidate
 
 
 class Columns:

@@ -4,13 +4,13 @@ import itertools
 from typing import NamedTuple
 
 import numpy as np
+from tollgate.core.state_view import StateView
 
 from experiments.whole_queue_blame.inference.blame import Beliefs
 from experiments.whole_queue_blame.inference.findings import Finding
 from experiments.whole_queue_blame.inference.odds import TIMES, Odds
 from experiments.whole_queue_blame.inference.table import Flags, Floats, Indexes, Table
 from experiments.whole_queue_blame.tuning import Tuning
-from tollgate.core.state_view import StateView
 
 
 class Coverage(NamedTuple):

@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from typing import TypeVar
 
 import numpy as np
+from tollgate.core.state_view import StateView
 
 from experiments.whole_queue_blame.inference.blame import Beliefs
 from experiments.whole_queue_blame.inference.coverage import stopped_share
@@ -18,7 +19,6 @@ from experiments.whole_queue_blame.inference.table import Table
 from experiments.whole_queue_blame.tuning import REMEMBERED, Tuning
 from tollgate.core import records as r
 from tollgate.core.model import Build
-from tollgate.core.state_view import StateView
 
 T = TypeVar("T")
 

@@ -8,8 +8,9 @@ from functools import reduce
 from itertools import groupby
 from operator import and_
 
-from experiments.whole_queue_blame.inference.evidence import Failure, Observation
 from tollgate.core.verdicts.outages import FAILURES_IN_A_ROW, FURTHER_FACTOR
+
+from experiments.whole_queue_blame.inference.evidence import Failure, Observation
 
 
 def struck(

@@ -2,6 +2,9 @@
 
 from collections.abc import Callable, Iterable, Iterator
 
+from tollgate.core.state_view import StateView
+from tollgate.core.verdicts.outages import FAILURES_IN_A_ROW
+
 from experiments.whole_queue_blame.inference import outages
 from experiments.whole_queue_blame.inference.columns import Columns
 from experiments.whole_queue_blame.inference.evidence import UNNAMED, Observation, observe
@@ -9,8 +12,6 @@ from experiments.whole_queue_blame.inference.table import Moment, Standing, Tabl
 from experiments.whole_queue_blame.tuning import Tuning
 from tollgate.base.config import Queue
 from tollgate.core import records as r
-from tollgate.core.state_view import StateView
-from tollgate.core.verdicts.outages import FAILURES_IN_A_ROW
 
 COLUMNS_PER_SHIFT = 128
 

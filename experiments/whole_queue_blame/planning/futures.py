@@ -11,11 +11,12 @@ from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 
+from tollgate.core.state_view import StateView
+
 from experiments.whole_queue_blame.inference.blame import Beliefs, Cause
 from experiments.whole_queue_blame.tuning import Tuning
 from tollgate.core.model import Candidate, Change
 from tollgate.core.planner import Planner
-from tollgate.core.state_view import StateView
 
 
 @dataclass(slots=True, eq=False)

@@ -2,6 +2,7 @@
 
 import math
 
+from tollgate.core.state_view import StateView
 from tollgate.core.verdicts.ladder_planner import Lead
 
 from experiments.whole_queue_blame.inference.blame import Beliefs
@@ -14,7 +15,6 @@ from experiments.whole_queue_blame.tuning import Tuning
 from tollgate.base.wording import named_changes
 from tollgate.core.model import HUNG, Build
 from tollgate.core.planner import Planner
-from tollgate.core.state_view import StateView
 
 SHOWN = 3
 

@@ -11,9 +11,13 @@ from typing import Any, NamedTuple, Self
 import aiohttp
 import msgspec
 
-from tollgate.api.headers import BEHIND_A_PUSH, SEEN_HEADER
 from tollgate.base.errors import ClassFull, TollgateError, TooMany, Unavailable, Undated
 from tollgate.runtime.net import client_session
+
+# An event that the sender of a request knew of, and the status if that is too old to act on.
+SEEN_HEADER = "Tollgate-Seen"
+# A field of a 503. The order is in force, and its confirmation only waits for a push that is under way.
+BEHIND_A_PUSH = "behind_a_push"
 
 # A request that is this late makes us ask whether its coordinator is alive at all.
 SUSPECT_SECONDS = 0.5

@@ -7,10 +7,10 @@ from msgspec import Meta, Struct, field
 
 from tollgate.api.quarantine import QuarantinedView, QuarantineView
 from tollgate.base.config import JobLimits, WebhookEvent
-from tollgate.base.validation import form
-from tollgate.core import id_lists
+from tollgate.base.errors import form
 from tollgate.core.ci_runs import CiRun
 from tollgate.core.classes.held_since import PATTERN as HELD_SINCE
+from tollgate.core.explain import id_lists
 from tollgate.core.model import (
     Advice,
     BuildKind,
@@ -23,8 +23,8 @@ from tollgate.core.model import (
     Purpose,
     Reason,
 )
+from tollgate.core.progress.trend import Period
 from tollgate.core.quarantine.model import Withheld
-from tollgate.core.trend import Period
 
 MOST_RETRIED = 1000
 REPORTED_STATES = ["running", "passed", "failed", "error"]
@@ -619,3 +619,25 @@ class EventPage(Struct, kw_only=True):
 
 class Error(Struct):
     error: str
+
+
+class GateState(Struct, kw_only=True):
+    """A part of `Status`. For a gate that gives none, `paused` says why."""
+
+    leader: str | None = None
+    paused: str | None = None
+    stalled: str | None = None
+    queued: int | None = 0
+    workers: Workers = field(default_factory=Workers)
+    main_health: str = "unknown"
+
+
+class GateSummary(GateState, kw_only=True):
+    name: str
+    repository: str
+    branch: str
+    share: float
+
+
+class Gates(Struct):
+    gates: list[GateSummary]

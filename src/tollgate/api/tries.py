@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from tollgate.api.schemas import BuildView, Request
 from tollgate.core.model import BuildState
-from tollgate.core.sides.model import SideReason
+from tollgate.core.side_builds.model import SideReason
 
 
 class TryRequest(Request, frozen=True):

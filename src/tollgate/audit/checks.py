@@ -6,9 +6,11 @@ from tollgate.audit.evidence import Evidence
 from tollgate.audit.findings import Findings
 from tollgate.audit.git_checks import GitChecks
 from tollgate.audit.history import History
+from tollgate.audit.log_checks import check_clients, check_workers
+from tollgate.audit.origin import Origin
 from tollgate.audit.record_checks import replay
 from tollgate.audit.sides import check_sides
-from tollgate.audit.witness_checks import check_clients, check_workers
+from tollgate.base.errors import TollgateError
 
 
 def audit(evidence: Evidence) -> tuple[History, Findings]:
@@ -28,3 +30,24 @@ def audit(evidence: Evidence) -> tuple[History, Findings]:
     check_caps(evidence.events, history, findings)
     check_sides(evidence.events, evidence.ran, evidence.gate, findings)
     return history, findings
+
+
+def require_rewinds_on_record(evidence: Evidence) -> None:
+    """Raises if main has lost the last commit that the record has it at, and the gate pushed nothing since.
+
+    A live gate learns of a forced push a moment after it, so its record may not explain main yet.
+    """
+    moves = (each for each in reversed(evidence.events) if each["type"] in ("main_moved", "landed"))
+    # A push that begins with a refused change has its commit in a later record.
+    if not (last := next((each for each in moves if each.get("commits") != []), None)):
+        return
+    origin, is_landing = Origin(evidence.git), last["type"] == "landed"
+    commit = last["commits"][-1] if is_landing else last["commit"]
+    if origin.holds(evidence.main, commit):
+        return
+    # A forced push leaves the fence alone. A landing that the origin knows nothing of is a breach.
+    if not is_landing or any(each.get("merged_as") == commit for each in origin.endings(evidence.branch)):
+        raise TollgateError(
+            f"{commit[:12]} was forced off {evidence.branch}, and the record does not tell of that yet:"
+            " run it again once the gate has read the origin"
+        )

@@ -12,7 +12,7 @@ PROMISES = {
     4: "Void and lost builds never count as passes",
     5: "Without a quorum or enough workers, merging pauses",
 }
-# Each check, and the promise that it belongs to. docs/audit.md says what they compare.
+# Each check, and the promise that it belongs to. docs/reference/audit.md says what they compare.
 CHECKS = {
     "passed": 1,
     "same-base": 1,
@@ -38,7 +38,6 @@ CHECKS = {
     "unbuildable": 3,
     "refused": 3,
     "control": 3,
-    "ladder": 3,
     "short-rule": 3,
     "pending": 3,
     "one-list": 3,

@@ -7,8 +7,7 @@ from functools import cached_property
 from tollgate.audit.evidence import Event, Evidence
 from tollgate.audit.findings import Findings
 from tollgate.audit.history import History, Merge, later_parts
-from tollgate.audit.job_paths import check_landed_jobs
-from tollgate.audit.jobs_file import check_jobs_files
+from tollgate.audit.job_checks import check_jobs_files, check_landed_jobs
 from tollgate.audit.merge_checks import GONE, MergeChecks
 from tollgate.audit.origin import Commit, Origin
 from tollgate.audit.quarantine import check_excused_edits

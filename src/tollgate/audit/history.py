@@ -41,7 +41,6 @@ class Candidate:
     aborts: list[Event] = field(default_factory=list)
     # Its chain builds in which a shard failed.
     failures: list["Build"] = field(default_factory=list)
-    ladder: "Ladder | None" = None
     # Its chain builds that passed.
     passes: list["Build"] = field(default_factory=list)
     # The change of each child that has such a pass, on itself or further up.
@@ -122,19 +121,6 @@ class Build:
 
 
 @dataclass(slots=True)
-class Ladder:
-    """From its opening until it is closed or replaced."""
-
-    opened: Event
-    with_it: list[Build] = field(default_factory=list)
-    # Its sentries, and the controls that were planned meanwhile.
-    without: list[Build] = field(default_factory=list)
-    # Of its `proved` record.
-    cited: Event = field(default_factory=dict)
-    proved_index: int = 0
-
-
-@dataclass(slots=True)
 class Merge:
     """A commit that the record says the gate put on main."""
 
@@ -162,8 +148,6 @@ class History:
         self.queue: OrderedDict[int, None] = OrderedDict()
         self.candidates: dict[int, Candidate] = {}
         self.builds: dict[int, Build] = {}
-        # Only in format 5: the sentries of bare main, which counted for every whole ladder.
-        self.shared_sentries: list[Build] = []
         # By the candidate ahead of each suspect, and its change.
         self.controls: dict[tuple[int | None, int | None], list[Build]] = {}
         # By failed change: the builds that tested its verdict again.
@@ -171,7 +155,6 @@ class History:
         # Each has its index and its epoch. Only since format 7 does a verdict go by them.
         self.elections: list[tuple[int, int]] = []
         self.knows_terms = False
-        self._laddered: dict[tuple[int | None, int | None], Candidate] = {}
         # By version, each list of quarantined tests, with their named files.
         self.quarantines: dict[str, dict[str, list[str]]] = {}
         self.merges: list[Merge] = []
@@ -257,7 +240,7 @@ class History:
         self.epoch, self._format = event["epoch"], format
         self.elections.append((event["index"], event["epoch"]))
         self.knows_terms = format >= 7
-        self.whole_results = event.get("thresholds", {}).get("whole_results", False)
+        self.whole_results = format >= 6
 
     def _on_configured(self, event: Event) -> None:
         tree = self.candidates[self.root].tree if self.root in self.candidates else None
@@ -384,28 +367,6 @@ class History:
             self.after_verdict.setdefault(build.change, []).append(build)
         if purpose == "control" and event.get("subject"):
             self.controls.setdefault((event["candidate"], event["subject"]), []).append(build)
-        if purpose == "ladder" and candidate and candidate.ladder:
-            candidate.ladder.with_it.append(build)
-        suspect = self._laddered.get((event["candidate"], event.get("subject")))
-        if purpose in ("sentry", "control") and suspect and suspect.ladder:
-            suspect.ladder.without.append(build)
-        elif purpose == "sentry" and not event.get("subject"):
-            self.shared_sentries.append(build)
-
-    def _on_ladder_opened(self, event: Event) -> None:
-        if suspect := self.candidates.get(event["candidate"]):
-            suspect.ladder, self._laddered[suspect.parent, suspect.change] = Ladder(event), suspect
-            if event["setup"].get("by_results"):
-                controls = self.controls.get((suspect.parent, suspect.change), ())
-                suspect.ladder.without += (each for each in controls if each.state == "waiting")
-
-    def _on_proved(self, event: Event) -> None:
-        if (suspect := self.candidates.get(event["candidate"])) and suspect.ladder:
-            suspect.ladder.cited, suspect.ladder.proved_index = event["cited"], event["index"]
-
-    def _on_ladder_closed(self, event: Event) -> None:
-        if suspect := self.candidates.get(event["candidate"]):
-            suspect.ladder = None
 
     def _on_paths_declared(self, event: Event) -> None:
         self.declared_paths[event["job"]] = event

@@ -71,11 +71,12 @@ class _Verdict:
     main: str
     tree: str | None
     job: str | None
-    # None if a restore has lost the builds from before it.
+    # After a restore, it is any failure of that tree which the backup held, or None.
     deciding: Build | None
     # The record that told of it, and that of the first landing after its first day.
     index: int
     landed_index: int = 0
+    is_recovered: bool = False
     # When a control last failed, unless that one began after such a landing.
     held_at: float = 0.0
     # The time of the first record that this leader wrote after its day was up.
@@ -104,9 +105,7 @@ class PendingChecks:
                 self._open[event["change"]] = verdict
             case "recovered" if (told := event["ending"]["change"]).get("confirmation") == "pending":
                 if told["reason"] != "parent":
-                    tree, job = event["ending"].get("tree"), event["ending"].get("build", {}).get("job")
-                    verdict = _Verdict(told["ended_at"], told["failed_on"], tree, job, None, event["index"])
-                    self._open[told["id"]] = verdict
+                    self._open[told["id"]] = self._recovered(event)
             case "landed":
                 for _, verdict in self._a_day_old(event["at"]):
                     verdict.landed_index = verdict.landed_index or event["index"]
@@ -128,6 +127,19 @@ class PendingChecks:
         if not history.catching_up:
             for id, verdict in self._a_day_old(event["at"]):
                 self._in_time(id, verdict, event["at"])
+
+    def _recovered(self, event: Event) -> _Verdict:
+        """The backup may hold failures of the verdict's tree, and the proof may go on to cite them."""
+        ending = event["ending"]
+        told, tree, deciding = ending["change"], ending.get("tree"), ending.get("build", {})
+        candidates = (each for each in self._history.candidates.values() if each.change == told["id"])
+        failures = (build for each in candidates if tree and each.tree == tree for build in each.failures)
+        terms = deciding.get("job"), deciding.get("quarantine", "")
+        alike = [each for each in failures if (each.planned["job"], each.quarantine) == terms]
+        kept = alike[-1] if alike else None
+        return _Verdict(
+            told["ended_at"], told["failed_on"], tree, terms[0], kept, event["index"], is_recovered=True
+        )
 
     def _close(self, event: Event, how: str) -> _Verdict | None:
         verdict = self._open.pop(event["change"], None)
@@ -155,8 +167,9 @@ class PendingChecks:
         obstacles = (
             event["at"] >= verdict.lapses_at - ROUNDING_SECONDS,
             not history.configured or history.configured["job"] != verdict.job,
+            verdict.is_recovered or not verdict.deciding,
             # Main may have been forced since, and only the gate knows how silent a job may be.
-            not verdict.deciding or any(index > verdict.index for index, *_ in history.outside_moves),
+            any(index > verdict.index for index, *_ in history.outside_moves),
             any(HUNG in each.told for each in self._results(id, verdict)[0]),
             any(each and (each.broken or each.tree not in (None, verdict.tree)) for each in trees),
         )

@@ -1,14 +1,13 @@
 """Checks a verdict on tests. It states each of the gate's numbers again."""
 
-from itertools import pairwise
 from typing import NamedTuple
 
 from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
-from tollgate.audit.history import HUNG, Build, Candidate, History, Ladder
+from tollgate.audit.history import Build, Candidate, History
 
 FAILURES, TIMEOUTS, TIMEOUTS_IN_TURN, PASSES = 8, 6, 3, 6
-RUNGS, MORE_PER_FAILED_SENTRY = 12, 4
+EARLIER_PROOF = "a release before 0.7.0 proved that failure by rules that are gone"
 
 
 class Steps(NamedTuple):
@@ -39,11 +38,9 @@ def check_proof(history: History, findings: Findings, verdict: Event, deciding: 
             same_tests, f"build {passed.planned['build']} is no whole control that passed on its exact prefix"
         )
     check_steps(history, findings, Steps(first, control, deciding, last), what)
-    if verdict["second_failure"]:
-        ladder = suspect.ladder
-        stands = ladder and ladder.proved_index and ladder.opened["index"] < started(control)
-        if findings.require("ladder", stands, f"{what}, but its tree had no complete ladder") and ladder:
-            _check_ladder(findings, ladder, what)
+    # Release 0.6.0 made up the counts with a ladder of other builds.
+    if verdict["second_failure"] and not history.knows_terms:
+        findings.skip(EARLIER_PROOF)
     # A pending verdict makes up its counts afterwards.
     elif not verdict.get("is_pending"):
         controls = history.controls.get((suspect.parent, suspect.change), ())
@@ -107,27 +104,3 @@ def _has_hung_in_turn(failures: set[Build], passes: list[Build]) -> bool:
             return False
         after = min(ends)
     return True
-
-
-def _check_ladder(findings: Findings, ladder: Ladder, what: str) -> None:
-    def require(holds: object, otherwise: str) -> None:
-        findings.require("ladder", holds, f"{what}, but {otherwise}")
-
-    def is_in_time(build: Build) -> bool:
-        return 0 < ended(build) < ladder.proved_index
-
-    def is_struck(sentry: Build) -> bool:
-        named = sentry.told.keys() - {"", HUNG}
-        is_alike = not named or any(all(test in each.told for each in failures) for test in named)
-        return is_in_time(sentry) and has_failed(sentry) and is_alike
-
-    rungs = list(filter(is_in_time, ladder.with_it))
-    failures = [each for each in rungs if has_failed(each) and "focus" not in each.planned]
-    sentries = (each for each in ladder.without if each.planned["purpose"] == "sentry")
-    struck = [is_struck(each) for each in sentries if not (each.state == "lost" and is_in_time(each))]
-    needed = RUNGS + MORE_PER_FAILED_SENTRY * sum(struck)
-    require(not any(map(all, pairwise(struck))), "two sentries in a row failed without it")
-    require(len(failures) >= needed, f"it did not fail {needed} times in its ladder")
-    if passes := sum(each.state == "passed" for each in rungs):
-        steady = sum(is_in_time(each) and is_whole_pass(each) for each in ladder.without)
-        require(needed + passes <= min(steady, 2 * RUNGS - 1), "it passed in its ladder")

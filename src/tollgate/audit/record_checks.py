@@ -1,23 +1,21 @@
 """Checks of each decision in the record against what the record said before it."""
 
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container, Sequence
 from itertools import islice
 
 from tollgate.audit.appeals import AppealChecks
 from tollgate.audit.ci_checks import is_of_ci, lost_between_passes
 from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
-from tollgate.audit.history import HUNG, OF_AN_APPEAL, Build, History, ended_by, later_parts
-from tollgate.audit.ladders import check_ladder
+from tollgate.audit.history import OF_AN_APPEAL, Build, History, ended_by, later_parts
 from tollgate.audit.pending import PendingChecks, check_short_rule
-from tollgate.audit.proofs import check_proof
+from tollgate.audit.proofs import EARLIER_PROOF, check_proof
 from tollgate.audit.quarantine import QuarantineChecks
 from tollgate.base.errors import TollgateError
 
 PROBES = [("scout", purpose) for purpose in ("partner", *OF_AN_APPEAL)]
 SENTRY = ("main", "sentry")
 LEAST_ABORTS = 3
-LEAST_RUNS_WITHOUT_CONTROL = 3
 # Only these may come between the endings of one push.
 _WITHIN_A_PUSH = ("elected", "explained", "landed")
 
@@ -55,7 +53,7 @@ def replay(
 
 
 def _shards(build: Build) -> Sequence[int]:
-    """Only a scout or a sentry may leave some out, but for those that `job_paths` checks."""
+    """Only a scout or a sentry may leave some out, but for those that `job_checks` checks."""
     may = build.planned["kind"] == "scout" or (build.planned["kind"], build.planned.get("purpose")) == SENTRY
     only: list[int] = build.planned.get("only", []) if may else []
     return [shard for shard in only or range(build.planned["shards"]) if shard not in build.skipped]
@@ -369,83 +367,10 @@ class _Checker:
             history.whole_results and not (aborted or build.candidate.broken)
         ):
             check_proof(history, self._findings, event, build)
-        # The rest are the proofs of earlier releases.
-        elif event.get("second_failure"):
-            check_ladder(history, self._findings, event, build)
-        # Format 2 had no controls.
         elif "control" in event and not (aborted or build.candidate.broken):
-            self._control(event, build, what)
-
-    def _control(self, event: Event, build: Build, what: str) -> None:
-        if not self._require("control", event["control"], f"{what}, with no control"):
-            return
-        if not (control := self._build(event["control"])) or not build.candidate:
-            return
-        if event.get("last_control"):
-            self._proof(event, build, control, what)
-            return
-        # Format 3 asked only that the control began first, and did not always need it to pass.
-        planned = control.planned
-        same_tests = planned["subject"] == event["change"] and control.landed_by_base <= build.landed_by_base
-        without_it = planned["candidate"] == build.candidate.parent
-        earlier = control.started and build.started and control.started["index"] < build.started["index"]
-        self._require(
-            "control",
-            same_tests and without_it and earlier,
-            f"{what}, but build {event['control']} did not run the same tests without it, just before",
-        )
-        runs = {each.planned["build"] for each in build.candidate.failures}
-        says_so = control.state == "failed" and event["note"] and len(runs) >= LEAST_RUNS_WITHOUT_CONTROL
-        self._require("control", control.state == "passed" or says_so, f"{what}, whose control did not pass")
-
-    def _proof(self, event: Event, build: Build, control: Build, what: str) -> None:
-        first, last = self._build(event["first_failure"]), self._build(event["last_control"])
-        if not (first and last and build.candidate):
-            return
-        is_whole = not (control.planned.get("only") or last.planned.get("only"))
-        self._require("control", is_whole, f"{what}, whose control ran only some shards")
-        for passed, failed in ((control, first), (last, build)):
-            same_tests = (
-                passed.planned["subject"] == event["change"]
-                and passed.landed_by_base <= failed.landed_by_base
-            )
-            self._require(
-                "control", same_tests and passed.state == "passed", f"{what}, whose control did not pass"
-            )
-        without_it = last.planned["candidate"] == build.candidate.parent
-        self._require("control", without_it, f"{what}, but its last control was on another prefix")
-        steps = [
-            first.started,
-            control.started,
-            *control.endings[:1],
-            build.started,
-            *build.endings[:1],
-            *last.endings[:1],
-        ]
-        order = [step["index"] if step else 0 for step in steps]
-        in_turn = first.change in (None, event["change"]) and all(order) and order == sorted(order)
-        self._require(
-            "control", in_turn, f"{what}, but not after a failure and a pass, and before another pass"
-        )
-        if in_turn and control.started and first.told.keys() == {HUNG}:
-            ended_at = first.endings[0]["index"] if first.endings else event["index"]
-            if ended_at > control.started["index"]:
-                self._after_silence(event, build, control, what)
-
-    def _after_silence(self, event: Event, build: Build, control: Build, what: str) -> None:
-        def after(passed: Build, builds: Iterable[Build]) -> list[Build]:
-            return [
-                each for each in builds if each.started and each.started["index"] > passed.endings[0]["index"]
-            ]
-
-        later = after(control, self._history.builds.values())
-        own = [each for each in later if each.candidate is build.candidate and HUNG in each.told]
-        timeouts = sum(end["reason"] == "timeout" for each in own for end in each.endings[:1])
-        passes = [
-            each for each in later if each.planned["subject"] == event["change"] and each.state == "passed"
-        ]
-        is_ample = min(timeouts, len(passes)) > 1 and any(after(each, own) for each in passes)
-        self._require("control", is_ample, f"{what}, but too little followed a control for a mere silence")
+            # An earlier release decided it. Its build and its prefix were checked above, as for any verdict.
+            self._require("control", event["control"], f"{what}, with no control")
+            self._skip(EARLIER_PROOF)
 
     def _unbuildable(self, aborts: list[Event], what: str) -> None:
         passed_on = self._history.passed_on

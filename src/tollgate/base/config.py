@@ -4,10 +4,7 @@ import hashlib
 import itertools
 import os
 import re
-import tomllib
-from collections.abc import Mapping
 from functools import partial
-from pathlib import Path
 from typing import Annotated, Any, Literal, get_args
 from urllib.parse import urlsplit
 
@@ -15,11 +12,10 @@ import msgspec
 from msgspec import Meta, field
 from msgspec.structs import asdict, replace
 
-from tollgate.base.errors import TollgateError
+from tollgate.base.errors import TollgateError, form
 from tollgate.base.gates import DEFAULT_GATE, Tenant, gate_path, repository_of
 from tollgate.base.globs import mistake_in
 from tollgate.base.plain_commands import only_runs_its_tool
-from tollgate.base.validation import explain, form
 
 MOST = 2**62
 Count = Annotated[int, Meta(ge=1, le=MOST)]
@@ -53,7 +49,6 @@ WebhookEvent = Literal[
     "quarantined",
     "unquarantined",
 ]
-Overrides = Mapping[str, Mapping[str, object]]
 
 _PRIVATE_LINK = r"https://|http://(localhost|127(\.\d+){3}|\[::1\])(:\d+)?(/|$)"
 CONFIG_FILE = "tollgate.toml"
@@ -61,18 +56,6 @@ SQLITE_FILE = "store.sqlite"
 GITHUB_PUSHES_PER_MINUTE = 6.0
 HANG_AFTER_SECONDS = 3600.0
 FORGES = ("gitea", "github")
-
-
-_REMOVED_JOB_KEYS = {
-    "locks_in_home": (
-        "Each job has a home of its own, so write `sealed = true`, and keep a shared lock in a folder that"
-        " show_to_jobs lists. With `sealed = false`, the job runs alone on its host"
-    ),
-    "unseen_ports": (
-        "With `sealed = true`, each job has a network of its own. One with `sealed = false`, or that may use"
-        " a container engine, runs alone on its host"
-    ),
-}
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -91,29 +74,30 @@ Readable = Annotated[
 class Repo(Section, frozen=True, kw_only=True):
     url: Origin
     branch: Branch = "main"
-    # As in `OtherGate`.
+    # These two mean what they do in `OtherGate`.
     share: Share = 1.0
     stopped: bool = False
     merge_method: Literal["merge", "squash"] = "merge"
-    # Builds real changes and writes nothing, so a trial risks nothing. There is no gain to measure. It is off
-    # since nothing lands. Turn it on to try the gate beside another queue. See journal/gate-identity.md.
+    # The gate builds real changes and writes nothing, so a trial risks nothing. There is no gain to measure.
+    # It is off since nothing lands. Turn it on to try the gate beside another queue. See
+    # journal/gate-identity.md.
     dry_run: bool = False
     poll_seconds: Seconds = 1.0
     # The system's timers can't wait much longer.
     timeout_seconds: Annotated[float, Meta(gt=0, le=10**6)] = 60.0
-    # Keeps under a host's limit: at the peak, 6 pushes a minute in place of 11 to 13. It is off, except on
+    # It keeps under a host's limit: at the peak, 6 pushes a minute in place of 11 to 13. It is off, except on
     # GitHub, since waits grow by up to half a minute. Set it if the host throttles. See journal/github.md.
     pushes_per_minute: Annotated[float, Meta(ge=1, le=10**6)] | None = None
     committer_name: Identity = "Tollgate"
     committer_email: Identity = "tollgate@localhost"
-    # Signs what the gate lands, its reverts and its trial pushes.
+    # This key signs what the gate lands, its reverts and its trial pushes.
     signing_key: (
         Annotated[str, form(r"^(?!.*-----BEGIN)[^\n\x00]+\Z", "the path of an SSH private key")] | None
     ) = None
-    # The private repositories that a change may name as a submodule or LFS server, besides those that main
+    # A change may name these private repositories as a submodule or LFS server, besides those that main
     # does. If it is unset, git-credentials lists them, unless there are several gates.
     may_read: tuple[Readable, ...] | None = None
-    # The file on the branch that holds `[[jobs]]`, so that an edit is reviewed and needs no restart. It is
+    # This file on the branch holds `[[jobs]]`, so that an edit is reviewed and needs no restart. It is
     # unset since whoever can approve then chooses the commands. See journal/jobs-from-main.md.
     jobs_file: PathInTree | None = None
 
@@ -130,23 +114,23 @@ class Job(Section, frozen=True, kw_only=True):
     shards: Annotated[int, Meta(ge=1, le=256)] = 1
     # Its shards run only on workers that have all of these.
     labels: tuple[Name, ...] = ()
-    # Unset: a shard is stopped once it seems hung, and after two hours in any case.
+    # If it is unset, a shard is stopped once it seems hung, and after two hours in any case.
     timeout_seconds: Seconds | None = None
-    # The least time after which a silent shard can be stopped as hung.
+    # No silent shard is stopped as hung before it has run this long.
     hang_after_seconds: Seconds = HANG_AFTER_SECONDS
-    # The next four tell the gate which test failed, which shortens waits: in 0.3.0 the simulated p99 was 86
-    # minutes with names and 128 without. None was measured alone. They are off since they depend on the job's
-    # output. Set one for any job that runs tests. See journal/test-names.md and journal/hard-days.md.
+    # The next four tell the gate which test failed, which shortens waits: the simulated p99 is 91 minutes
+    # with names, and 194 with only an exit status at the end. None was measured alone. They are off since
+    # they depend on the job's output. Set one for any job that runs tests. See journal/test-names.md.
     #
     # A log line that matches fails the shard at once. The group `test`, if any, names the test.
     failure_pattern: str | None = None
-    # Whose output names each test as it fails, while the job goes on. Those reports are only hints.
+    # This tool's output names each test as it fails, while the job goes on. Those reports are only hints.
     test_output: Literal["pytest", "bazel", "go", "gradle"] | None = None
-    # The same for any other output. The group `test` names the test.
+    # This does the same for any other output. The group `test` names the test.
     test_pattern: str | None = None
-    # A glob, relative to the checkout, of JUnit XML reports that name the failed test.
+    # This glob, relative to the checkout, finds the JUnit XML reports that name the failed test.
     junit: str | None = None
-    # Variables whose values are masked in its output, besides those whose names say that they are secret.
+    # These variables' values are masked in its output, besides those whose names say that they are secret.
     secrets: tuple[Variable, ...] = ()
     runner: Name = "shell"
     # A sealed job has its own network, temporary folders and home. Any other runs alone on its host. Unset
@@ -222,10 +206,10 @@ class JobLimits(Section, frozen=True, kw_only=True):
     """What the jobs in `repo.jobs_file` may ask for."""
 
     labels: tuple[Name, ...] = ()
-    # Of all the jobs together.
+    # This counts the shards of all the jobs together.
     max_shards: Annotated[int, Meta(ge=1, le=1024)] = 32
-    # Lets a job say `sealed = false`, for tests that can't run sealed. It is off since such a job reaches its
-    # machine's services, and holds the whole host. See journal/jobs-from-main.md.
+    # It lets a job say `sealed = false`, for tests that can't run sealed. It is off since such a job reaches
+    # its machine's services, and holds the whole host. See journal/jobs-from-main.md.
     unsealed: bool = False
     runners: tuple[Name, ...] = ("shell",)
     # These are added to every job's own.
@@ -247,26 +231,26 @@ class Ci(Section, frozen=True, kw_only=True):
         Meta(min_length=1, max_length=100),
     ]
     max_builds: Annotated[int, Meta(ge=1, le=10**5)] = 10
-    # Whose statuses and check runs on the forge count. Unset: only `POST /v1/checks` does.
+    # This account's statuses and check runs on the forge count. If it is unset, only `POST /v1/checks` does.
     account: Annotated[str, form(r"^\S+\Z", "a login on the forge")] | None = None
-    # From the push. Unset, since a CI may say nothing while a build is in its queue.
+    # This counts from the push. It is unset since a CI may say nothing while a build is in its queue.
     start_seconds: Seconds | None = None
     timeout_seconds: Seconds = 7200.0
-    # For Jenkins, whose failed builds have the status `error`. Without it, each is retried six times. It is
+    # Set it for Jenkins, whose failed builds have the status `error`, or each is retried six times. It is
     # off since other systems use that status for their own troubles. See journal/existing-ci.md.
     error_is_failure: bool = False
     # A pass that links to a run there counts only once Jenkins itself says that the run has ended well. It is
     # off since it needs a login, in the token file `jenkins`. Set it for any Jenkins that reports to Gitea.
     # See journal/bugs/185-jenkins-passes-at-checkout.md.
     jenkins_url: Link | None = None
-    # Lets the check runs of a GitHub App other than Actions pass. It is off since an App can overwrite a
+    # It lets the check runs of a GitHub App other than Actions pass. It is off since an App can overwrite a
     # failure without trace. Turn it on if each attempt gets a new check run. See the same entry.
     check_runs_are_final: bool = False
-    # Runs on the leader, for each build that is no longer wanted.
+    # This runs on the leader, for each build that is no longer wanted.
     cancel_command: Annotated[str, form(r"\S", "a shell command")] | None = None
     # A host may start no runs for the branches past a limit of its own.
     branches_per_push: Annotated[int, Meta(ge=1, le=1000)] = 20
-    # As for a job, and off for the same reasons. Each speaks for all of the checks.
+    # These mean what they do for a job, and are off for the same reasons. Each speaks for all of the checks.
     runs_all_tests: bool = False
     selects_tests: bool = False
 
@@ -297,34 +281,35 @@ class Checkout(Section, frozen=True, kw_only=True):
 
     lfs: bool = True
     submodules: bool = True
-    # All of main's history, and the origin's tags. It is off since each machine then keeps a copy. Turn it on
-    # for jobs that run `git log` or `git describe`. Nothing was measured, and no journal entry weighs it.
+    # It adds all of main's history, and the origin's tags. It is off since each machine then keeps a copy.
+    # Turn it on for jobs that run `git log` or `git describe`. Nothing was measured, and no journal entry
+    # weighs it.
     history: bool = False
-    # Where, on a coordinator's own machine, submodules may be. The folder of a local origin always counts.
+    # Submodules may be in these folders of a coordinator's machine. That of a local origin always counts.
     local_folders: tuple[str, ...] = ()
 
 
 class Queue(Section, frozen=True, kw_only=True):
     policy: Literal["classic", "wide", "scouted"] = "scouted"
     max_carry: Annotated[int, Meta(ge=1, le=64)] = 16
-    # `scouted` builds only what landing needs, and those builds carry the other changes. In 0.2.0 that took
-    # 0.79 runs a change in place of 1.71. It is off since 84% of changes then had no commit of their own on
-    # main. Turn it on if workers are paid by the minute. See journal/measurements-0.2.0.md.
+    # `scouted` builds only what landing needs, and those builds carry the other changes. That takes 1.39
+    # runs a change in place of 2.25. It is off since 88% of changes then have no commit of their own on main,
+    # against 33%. Turn it on if workers are paid by the minute. See docs/performance.md.
     thin_chain: bool = False
     # No failure is reported until its full proof is complete, so no outage can fail a good change even for a
     # while. It is off since every change then waits for the proofs ahead of it, which nearly doubles the wait
     # in a busy queue. Turn it on if a failure sets off something that can't be undone. See
     # journal/verdict-first.md.
     confirm_first: bool = False
-    # Unset: one build's worth.
+    # If it is unset, the gate needs the workers for one build.
     min_workers: Count | None = None
-    # Unset: the policy's own start.
+    # If it is unset, the policy chooses.
     window_start: Count | None = None
     window_floor: Count = 3
     window_ceiling: Count | None = None
     window_increase: Annotated[int, Meta(ge=0, le=MOST)] = 1
     window_divisor: Count = 2
-    # Globs of project directories. Other files belong to their directory, cut at `project_depth`.
+    # These globs match project directories. Other files belong to their directory, cut at `project_depth`.
     projects: tuple[str, ...] = ()
     project_depth: Count = 3
 
@@ -336,12 +321,13 @@ class Queue(Section, frozen=True, kw_only=True):
 class Tries(Section, frozen=True, kw_only=True):
     """Builds of commits that nobody has reviewed."""
 
-    # Lets an approver test a commit before its review. Unset: on with workers, and off under [ci], where the
-    # gate can't seal a build. Turn it on there if its branches get no secrets. See journal/side-builds.md.
+    # It lets an approver test a commit before its review. If unset, it is on with workers, and off under
+    # [ci], where the gate can't seal a build. Turn it on there if its branches get no secrets. See
+    # journal/side-builds.md.
     enabled: bool | None = None
-    # How many one person or token may have under way.
+    # One person or token may have so many under way.
     per_person: Annotated[int, Meta(ge=1, le=500)] = 3
-    # What tries get all the same: secret variables, paths that the workers list, and the machine's ports.
+    # Tries get these despite their seal: secret variables, paths that the workers list, and local ports.
     secrets: tuple[
         Annotated[str, form(r"^[A-Za-z_][A-Za-z0-9_]*\Z", "a variable's name, not its value")], ...
     ] = ()
@@ -354,13 +340,13 @@ class Cluster(Section, frozen=True, kw_only=True):
 
     coordinators: dict[Name, Url] = field(default_factory=dict)
     cells: dict[Name, Url] = field(default_factory=dict)
-    # Empty: the embedded SQLite store.
+    # If it is empty, the gate uses the embedded SQLite store.
     stores: dict[Name, Url] = field(default_factory=dict)
     sqlite_file: str = SQLITE_FILE
     store_quota_mib: Annotated[int, Meta(ge=16, le=MOST // 2**20)] = 8192
     lease_seconds: Seconds = 2.0
     worker_lease_seconds: Seconds = 10.0
-    # For a worker to fetch and check out a tree. After that the build is lost, and nobody is blamed.
+    # A worker has this long to fetch and check out a tree. The build is then lost, and nobody is blamed.
     prepare_seconds: Seconds = 900.0
 
     def __post_init__(self) -> None:
@@ -382,14 +368,14 @@ class Security(Section, frozen=True, kw_only=True):
     tls_ca: str | None = None
     tls_cert: str | None = None
     tls_key: str | None = None
-    # Saves making certificates. No gain was measured, and no journal entry weighs it. It is off since
+    # It saves making certificates. No gain was measured, and no journal entry weighs it. It is off since
     # tokens then cross the network in clear. Turn it on only where something else encrypts that network.
     allow_plain: bool = False
     # The rest is for the workers that `up` starts. Others take options.
     isolate_jobs: bool = True
     hide_from_jobs: tuple[str, ...] = ()
     show_to_jobs: tuple[str, ...] = ()
-    # The account that jobs run as, which keeps them from the worker's own files. That gain has no figure. It
+    # Jobs run as this account, which keeps them from the worker's own files. That gain has no figure. It
     # is unset since it needs root and a second account. Set it unless you trust every author. See
     # journal/isolation.md.
     job_user: str | None = None
@@ -410,7 +396,7 @@ class Retention(Section, frozen=True, kw_only=True):
 class ForgeSettings(Section, frozen=True, kw_only=True):
     url: Link
     repo: Annotated[str, form(r"^[\w.-]+/[\w.-]+(?<!\.git)\Z", "OWNER/NAME, without .git")]
-    # Where people reach the dashboard, for links from pull requests. Unset: the first coordinator.
+    # Pull requests link to the dashboard here. If it is unset, they link to the first coordinator.
     dashboard_url: Link | None = None
     sync_seconds: Seconds = 5.0
     # A pull request with a pending check holds its landing this long, and is then withdrawn.
@@ -422,9 +408,9 @@ class ForgeSettings(Section, frozen=True, kw_only=True):
 
 
 class Gitea(ForgeSettings, frozen=True, kw_only=True):
-    # The status patterns of the workflows that an owner requires. Gitea's API does not show them.
+    # These are the status patterns of the workflows that an owner requires. Gitea's API does not show them.
     required_workflows: tuple[str, ...] | None = None
-    # A release newer than the gate knows, which the operator has found to have no new rule for merging.
+    # The operator has found that this release, which is newer than the gate knows, has no new merge rule.
     accepted_version: Annotated[str, form(r"^\d+\.\d+\Z", "a release such as 29.0")] | None = None
 
 
@@ -441,9 +427,9 @@ class ChangeClass(Section, frozen=True, kw_only=True):
 
     name: Name
     max_queued: Count
-    # The names of tokens or people, groups of the sign-in provider, or logins on the forge.
+    # These are names of tokens or people, groups of the sign-in provider, or logins on the forge.
     approvers: Listed | None = None
-    # Of a pull request.
+    # These two match a pull request's author and its labels.
     authors: Listed | None = None
     labels: Listed | None = None
 
@@ -458,7 +444,7 @@ class OtherGate(Section, frozen=True, kw_only=True):
     name: Name
     branch: Branch
     url: Origin | None = None
-    # Its weight, while the gates want more workers than there are.
+    # This is its weight, while the gates want more workers than there are.
     share: Share = 1.0
     # No coordinator runs it, so that it can be restored.
     stopped: bool = False
@@ -495,7 +481,8 @@ class Oidc(Section, frozen=True, kw_only=True):
     approvers: tuple[str, ...] = ()
     admins: tuple[str, ...] = ()
     groups_claim: str = "groups"
-    # Besides `openid`. Unset: `profile`, `email`, and `groups` and `offline_access` if the provider has them.
+    # The gate asks for these besides `openid`. By default they are `profile` and `email`, with `groups` and
+    # `offline_access` if the provider has them.
     scopes: tuple[str, ...] = ()
     session_hours: Annotated[float, Meta(gt=0, le=24 * 90)] = 12.0
 
@@ -525,7 +512,7 @@ class Webhook(Section, frozen=True, kw_only=True):
 
 class Config(Section, frozen=True, kw_only=True):
     repo: Repo
-    # With `repo.jobs_file`, only what `with_jobs` returns has any.
+    # With `repo.jobs_file` this is empty, except in the copy that `with_jobs` returns.
     jobs: tuple[Job, ...] = ()
     job_limits: JobLimits = JobLimits()
     ci: Ci | None = None
@@ -869,108 +856,3 @@ class _OneOfSeveral(Config, frozen=True, kw_only=True):
     class_approvers: tuple[str, ...]
     listed_secrets: tuple[str, ...]
     default_branch: str
-
-
-def _located(name: str, folder: Path) -> str:
-    # Path.expanduser raises for an unknown user.
-    return str(folder / os.path.expanduser(name))  # noqa: PTH111
-
-
-def resolve_repo(repo: str, folder: Path = Path()) -> str:
-    """A path is made absolute, since the gate's processes run elsewhere. A URL stays as it is."""
-    if ":" in repo.partition("/")[0] or repo[:1] in ("", "-", "/"):
-        return repo
-    return str(Path(_located(repo, folder)).resolve())
-
-
-def _refuse_removed_keys(tables: dict[str, Any], source: object) -> None:
-    gates = tables["gates"] if isinstance(tables.get("gates"), list) else []
-    for gate in (table for table in (tables, *gates) if isinstance(table, dict)):
-        if isinstance(checkout := gate.get("checkout"), dict) and checkout.pop("shared", False):
-            raise TollgateError(
-                f"{source}: delete `shared` under [checkout], since a shared checkout could pass a broken"
-                " change. Each worker needs the disk for a checkout of its own"
-            )
-        for job in gate["jobs"] if isinstance(gate.get("jobs"), list) else []:
-            for key, instead in _REMOVED_JOB_KEYS.items():
-                if isinstance(job, dict) and key in job:
-                    raise TollgateError(f"{source}: delete `{key}` under [[jobs]]. {instead}")
-
-
-def _in_place_of_jobs(tables: dict[str, Any]) -> str:
-    has_file = isinstance(repo := tables.get("repo"), dict) and "jobs_file" in repo
-    return "[ci]" if "ci" in tables else "repo.jobs_file" * has_file
-
-
-def parse_config(text: str, source: object, overrides: Overrides | None = None) -> Config:
-    """`overrides` holds keys by table, which replace those in `text`. Those of `jobs` go to its only job."""
-    try:
-        tables = tomllib.loads(text)
-        for name in ("job", "gate"):
-            if isinstance(tables.get(f"{name}s"), dict):
-                raise TollgateError(f"{source}: start each {name} with [[{name}s]], in two brackets")
-        for name, values in (overrides or {}).items():
-            if name == "jobs" and (instead := _in_place_of_jobs(tables)):
-                if values:
-                    keys = ", ".join(values)
-                    raise TollgateError(f"{source} has {instead}, so there is no job to take {keys}")
-                continue
-            table = tables.setdefault(name, [{}] if name == "jobs" else {})
-            if values and isinstance(table, list):
-                if len(table) != 1:
-                    raise TollgateError(f"{source} has several jobs: set their {', '.join(values)} there")
-                table = table[0]
-            if isinstance(table, dict):
-                table.update(values)
-        _refuse_removed_keys(tables, source)
-        config = msgspec.convert(tables, Config)
-        config.check_jobs_file()
-    except (ValueError, msgspec.ValidationError) as error:
-        raise TollgateError(f"{source}: {explain(error)}") from None
-    return config
-
-
-def load_config(path: Path, overrides: Overrides | None = None) -> Config:
-    """Reads `path`. Relative file names in it are taken from its directory."""
-    try:
-        config = parse_config(path.read_text(encoding="utf-8-sig"), path, overrides)
-    except OSError as error:
-        raise TollgateError(f"{path}: {error.strerror}") from None
-    except UnicodeDecodeError:
-        raise TollgateError(f"{path}: save it as UTF-8") from None
-    folder = path.resolve().parent
-    files: dict[str, object] = {
-        name: _located(value, folder)
-        for name in ("tokens_dir", "tls_ca", "tls_cert", "tls_key")
-        if (value := getattr(config.security, name))
-    }
-    for name in ("hide_from_jobs", "show_to_jobs"):
-        files[name] = tuple(_located(path, folder) for path in getattr(config.security, name))
-    key = config.repo.signing_key and _located(config.repo.signing_key, folder)
-
-    def located(checkout: Checkout) -> Checkout:
-        return replace(
-            checkout, local_folders=tuple(_located(each, folder) for each in checkout.local_folders)
-        )
-
-    config = replace(
-        config,
-        repo=replace(config.repo, url=resolve_repo(config.repo.url, folder), signing_key=key),
-        checkout=located(config.checkout),
-        security=replace(config.security, **files),
-        cluster=replace(config.cluster, sqlite_file=_located(config.cluster.sqlite_file, folder)),
-        gates=tuple(
-            replace(
-                gate,
-                url=gate.url and resolve_repo(gate.url, folder),
-                checkout=gate.checkout and located(gate.checkout),
-            )
-            for gate in config.gates
-        ),
-    )
-    # Only now can two paths of one repository be told alike.
-    try:
-        config.check_gates()
-    except ValueError as error:
-        raise TollgateError(f"{path}: {error}") from None
-    return config

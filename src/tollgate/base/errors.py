@@ -1,8 +1,27 @@
-"""Errors whose text is meant for the person who caused them."""
+"""Errors whose text is meant for the person who caused them.
 
+That text never holds a credential (`redact`), nor the regular expression that a value failed (`explain`).
+"""
+
+import re
 from collections.abc import Mapping
 
-from tollgate.base.redaction import redact
+from msgspec import Meta
+
+# A password that was not percent-encoded may hold any character, so it is taken to end at the last @.
+_LOGIN = re.compile(r"(?<=://)(?:[^\s/:]*:\S*(?<!/)|[^\s/]*)@")
+# This is how curl quotes a proxy that has no scheme.
+_QUOTED_LOGIN = re.compile(r"(?<=')[^\s'/:@]+:[^\s'/]+@")
+SIGNED_LINK = re.compile(
+    r"(?i)((?:[?&]|&amp;|\\u0026)[\w.-]*(?:token|sig|signature|key|password|secret|credential)=)[^\s&'\"]+"
+)
+
+_WORDS: dict[str, str] = {}
+
+
+def redact(text: str) -> str:
+    """Drops the login from each URL in `text`, and masks the secrets in its query."""
+    return SIGNED_LINK.sub(r"\1***", _QUOTED_LOGIN.sub("", _LOGIN.sub("", text)))
 
 
 class TollgateError(Exception):
@@ -68,3 +87,19 @@ class Undated(TollgateError):
     """The request would undo an order, and does not show that it came after that."""
 
     status = 428
+
+
+def form(pattern: str, words: str) -> Meta:
+    """A pattern for text in a file or a request. `explain` gives the `words` in its place."""
+    _WORDS[f"`str` matching regex {pattern!r}"] = words
+    return Meta(pattern=pattern)
+
+
+def explain(error: Exception) -> str:
+    """msgspec's complaint with its place first, and with no regular expression in it."""
+    text = str(error)
+    for pattern, words in _WORDS.items():
+        text = text.replace(pattern, words)
+    if found := re.fullmatch(r"(.*) - at (`key` in )?`\$\.(.*)`", text, re.S):
+        return f"{'a name in ' if found[2] else ''}{found[3]}: {found[1]}"
+    return text

@@ -8,7 +8,7 @@ from msgspec import Struct
 DEFAULT_GATE = "default"
 GATE_NAME = "[A-Za-z0-9][A-Za-z0-9_.-]*"
 GATE_ROUTE = f"/gates/{{gate:{GATE_NAME}}}"
-# In the query of a cell that asks whether a gate exists. One that has moved to a CI then does not.
+# A cell puts this in its query when it asks whether a gate exists. One that has moved to a CI then does not.
 FOR_WORKERS = "for-workers"
 
 
@@ -26,9 +26,10 @@ def gate_at(url: str) -> str:
 
 
 def gate_flag(gate: str | None) -> str:
-    """For a command in a hint. Each gate counts its own ids, so without this it would hit another change.
+    """The option that names the gate, for a command in a hint.
 
-    Pass None for a gate that runs alone. Among several, even the default one needs it to beat TOLLGATE_GATE.
+    Each gate counts its own ids, so without this it would hit another change. Pass None for a gate that runs
+    alone. Among several, even the default one needs it to beat TOLLGATE_GATE.
     """
     return f" --gate {gate}" if gate else ""
 

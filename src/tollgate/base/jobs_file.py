@@ -8,8 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.base.config import Config, Job, JobLimits, Section
-from tollgate.base.errors import TollgateError
-from tollgate.base.validation import explain
+from tollgate.base.errors import TollgateError, explain
 
 MOST_BYTES = 64 * 2**10
 # The leader reads the file between two renewals of its lease. With no such bounds, that has taken 13 seconds.

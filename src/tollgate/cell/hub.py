@@ -9,26 +9,69 @@ from aiohttp import web
 
 from tollgate.base.config import Link
 from tollgate.base.errors import TollgateError, Unavailable
-from tollgate.cell.desk import Attachment, Presence
-from tollgate.cell.desks import Desks
-from tollgate.cell.refusals import Refusals
+from tollgate.cell.gates import Attachment, Presence, ServedGates
 from tollgate.protocol.connection import (
+    BEATS_PER_LEASE,
     LINK_ERRORS,
     MAX_BATCH_BYTES,
     Connection,
     describe,
     hang_up,
 )
-from tollgate.protocol.messages import Ailing, Claim, Forward, Gone, NameTaken, Report, Welcome
+from tollgate.protocol.messages import Ailing, Forward, Gone, NameTaken, PoolDemand, Refused, Report, Welcome
 from tollgate.protocol.version import PROTOCOL, PROTOCOL_HEADER, OtherProtocol, mismatch, protocol_in
 from tollgate.runtime.net import gate_in, json_response
 from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
+
+# A refused machine dials again at about every beat.
+KEPT_BEATS = BEATS_PER_LEASE
+MOST_KEPT = 1000
+
 _news = msgspec.msgpack.Decoder(Report | Gone)
-_orders = msgspec.msgpack.Decoder(Forward | Claim)
+_commands = msgspec.msgpack.Decoder(Forward | PoolDemand)
 
 NAME_CHARACTERS = 63
+
+
+class Refusals:
+    """The machines that the cell has lately refused for their protocol, for each gate's status to name."""
+
+    def __init__(self) -> None:
+        # By the peer: why, and the beat at which it is forgotten.
+        self._machines: dict[str, tuple[str, int]] = {}
+        self._leaders: dict[str, tuple[str, int]] = {}
+        self._beats = 0
+        self.told = Refused(reasons=())
+
+    def note_machine(self, name: str, why: str) -> None:
+        self._note(self._machines, name, why)
+
+    def forget_machine(self, name: str) -> None:
+        self._machines.pop(name, None)
+
+    def note_leader(self, url: str, why: str) -> None:
+        self._note(self._leaders, url, why)
+
+    def beat(self) -> Refused | None:
+        """Returns what the leaders must hear, if that has changed."""
+        self._beats += 1
+        for peers in (self._machines, self._leaders):
+            for name in [name for name, (_, until) in peers.items() if until < self._beats]:
+                del peers[name]
+        news = Refused(reasons=tuple(sorted(why for why, _ in self._machines.values())))
+        if news == self.told:
+            return None
+        self.told = news
+        return news
+
+    def _note(self, peers: dict[str, tuple[str, int]], name: str, why: str) -> None:
+        if name not in peers:
+            if len(peers) >= MOST_KEPT:
+                return
+            log.warning("refused a peer", error=why)
+        peers[name] = why, self._beats + KEPT_BEATS
 
 
 class MachineQuery(msgspec.Struct):
@@ -48,15 +91,15 @@ class Hub:
         self._attachments: set[Attachment] = set()
         self._refusals = Refusals()
         self._welcome = msgspec.msgpack.encode(Welcome(lease_seconds=lease_seconds, protocol=PROTOCOL))
-        self.desks = Desks(self._workers, lease_seconds, coordinators)
+        self.gates = ServedGates(self._workers, lease_seconds, coordinators)
 
     def beat(self) -> None:
         self.drop_revoked()
-        for order in self.desks.beat():
-            self._forward(order)
+        for command in self.gates.beat():
+            self._forward(command)
         if refused := self._refusals.beat():
-            for desk in self.desks:
-                desk.tell(refused)
+            for served in self.gates:
+                served.tell(refused)
 
     def reports(self) -> Iterator[Report]:
         return (worker.report for worker in self._workers.values())
@@ -71,8 +114,8 @@ class Hub:
 
     def close(self) -> None:
         """The leader goes first, so that it takes this for the cell's end and not for its workers'."""
-        for desk in self.desks:
-            desk.dismiss()
+        for served in self.gates:
+            served.dismiss()
         self._closed = True
         for attachment in self._attachments:
             attachment.link.drop()
@@ -86,7 +129,7 @@ class Hub:
                 for attachment in self._attachments:
                     if attachment.authorization == authorization:
                         attachment.link.drop()
-        for leader in (desk.leader for desk in self.desks if desk.leader):
+        for leader in (served.leader for served in self.gates if served.leader):
             try:
                 self._tokens.require(leader.authorization, "cluster")
             except TollgateError:
@@ -147,7 +190,7 @@ class Hub:
             if report.serial < known.report.serial:
                 return
         self._place(report.worker, presence := Presence(attachment, report, encoded))
-        self.desks.show(presence)
+        self.gates.show(presence)
 
     def _place(self, worker: str, presence: Presence) -> None:
         if known := self._workers.get(worker):
@@ -159,8 +202,8 @@ class Hub:
         if gone.worker in attachment.workers:
             attachment.workers.discard(gone.worker)
             del self._workers[gone.worker]
-            for desk in self.desks:
-                desk.show_gone(gone)
+            for served in self.gates:
+                served.show_gone(gone)
 
     async def serve_leader(self, request: web.Request) -> web.StreamResponse:
         self._tokens.require(request.headers.get("Authorization"), "cluster")
@@ -170,31 +213,31 @@ class Hub:
             refusal = json_response({"error": why}, OtherProtocol.status)
             refusal.headers.update(PROTOCOL_HEADER)
             return refusal
-        desk = self.desks.open(gate_in(request))
-        desk.admit(query.epoch, query.url)
-        desk.absent_beats, desk.is_removed = 0, False
+        served = self.gates.open(gate_in(request))
+        served.admit(query.epoch, query.url)
+        served.absent_beats, served.is_removed = 0, False
         socket = await _accept(request)
         leader = Attachment(Connection(socket, self._lease), request.headers["Authorization"])
-        self.desks.seat(desk, leader, query.epoch, query.url)
+        self.gates.seat(served, leader, query.epoch, query.url)
         if self._refusals.told.reasons:
-            desk.tell(self._refusals.told)
+            served.tell(self._refusals.told)
         log.info("a leader connected", epoch=query.epoch, url=query.url)
 
-        def receive(message: Forward | Claim) -> None:
-            if isinstance(message, Claim):
-                self.desks.claimed(desk, message)
+        def receive(message: Forward | PoolDemand) -> None:
+            if isinstance(message, PoolDemand):
+                self.gates.note_demand(served, message)
             else:
-                desk.note_order(message.worker)
+                served.note_command(message.worker)
                 self._forward(message)
 
         try:
             await socket.send_bytes(self._welcome)
-            await leader.link.run(_orders.decode, receive)
+            await leader.link.run(_commands.decode, receive)
         except LINK_ERRORS as error:
             log.warning("dropped the leader", error=describe(error))
         finally:
-            if desk.leader is leader:
-                self.desks.vacate(desk)
+            if served.leader is leader:
+                self.gates.vacate(served)
         await hang_up(socket)
         return socket
 

@@ -111,7 +111,7 @@ def _write(path: Path, offset: int, data: bytes) -> int:
     with path.open("ab") as file:
         if offset > (size := file.seek(0, os.SEEK_END)):
             return size
-        # Only for a repeat: it costs as much as the rest, even when it cuts nothing.
+        # Only a repeat is truncated, since that costs as much as the write, even when it cuts nothing.
         if offset < size:
             file.truncate(offset)
         file.write(data)

@@ -12,12 +12,11 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, Pro
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound
 from tollgate.base.gates import DEFAULT_GATE, FOR_WORKERS, GATE_ROUTE
-from tollgate.cell.desk import Desk
+from tollgate.cell.gates import ServedGate
 from tollgate.cell.hub import Hub
 from tollgate.cell.logs import LogStore
-from tollgate.cell.relays import Relays
-from tollgate.protocol.cell_status import CellStatus, cell_status, padding_for
-from tollgate.protocol.connection import BEATS_PER_LEASE, LINK_ERRORS
+from tollgate.cell.relay import Relays
+from tollgate.protocol.connection import BEATS_PER_LEASE, LINK_ERRORS, CellStatus, cell_status, padding_for
 from tollgate.protocol.messages import EARLY_WORKER_PATH, LEADER_PATH, LOG_PATH, MACHINE_PATH
 from tollgate.protocol.version import PROTOCOL, mismatch, protocol_in
 from tollgate.runtime.disk_watch import DiskWatch
@@ -42,13 +41,13 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
     logs = LogStore(dir / "logs-v1", config.retention, tokens)
 
     def status(gate: str = DEFAULT_GATE) -> CellStatus:
-        if not (desk := hub.desks.get(gate)):
+        if not (served := hub.gates.get(gate)):
             return CellStatus(name, False, 0, hub.workers, disk.problem, protocol=PROTOCOL)
-        relay, others = relays.of(desk), (each for each in hub.desks if each.leader and each is not desk)
+        relay, others = relays.of(served), (each for each in hub.gates if each.leader and each is not served)
         return CellStatus(
             name,
-            desk.leader is not None,
-            desk.epoch,
+            served.leader is not None,
+            served.epoch,
             hub.workers,
             disk.problem or relay.problem,
             relay.out_of_reach,
@@ -76,7 +75,7 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
 
     async with client_session(config.security.tls_ca) as session:
         beat_seconds = config.cluster.worker_lease_seconds / BEATS_PER_LEASE
-        relays = Relays(hub.desks, dir / "packs", session, tokens, beat_seconds)
+        relays = Relays(hub.gates, dir / "packs", session, tokens, beat_seconds)
         registry = _metrics(hub, relays)
         app = web.Application(middlewares=[json_errors])
         app.router.add_get(MACHINE_PATH, hub.serve_machine)
@@ -134,13 +133,13 @@ async def _notice_removals(hub: Hub, session: aiohttp.ClientSession, beat_second
                 return reply.status
         return None
 
-    async def ask(desk: Desk) -> None:
-        answers = {*await asyncio.gather(*map(status_at, desk.coordinators))} - {None}
-        desk.is_removed = answers == {NotFound.status} and not desk.leader
+    async def ask(served: ServedGate) -> None:
+        answers = {*await asyncio.gather(*map(status_at, served.coordinators))} - {None}
+        served.is_removed = answers == {NotFound.status} and not served.leader
 
     while True:
         await asyncio.sleep(beat_seconds)
-        await asyncio.gather(*(ask(desk) for desk in hub.desks if desk.absent_beats))
+        await asyncio.gather(*(ask(served) for served in hub.gates if served.absent_beats))
 
 
 def _metrics(hub: Hub, relays: Relays) -> CollectorRegistry:
@@ -151,8 +150,8 @@ def _metrics(hub: Hub, relays: Relays) -> CollectorRegistry:
     for name, meaning, read in (
         ("workers", "Workers attached to this cell.", lambda: hub.workers),
         ("busy_workers", "Those that hold a shard.", lambda: sum(bool(each.held) for each in hub.reports())),
-        ("led", "1 while a leader is connected.", lambda: any(desk.leader for desk in hub.desks)),
-        ("epoch", "The epoch of the last leader that connected.", lambda: hub.desks.default.epoch),
+        ("led", "1 while a leader is connected.", lambda: any(served.leader for served in hub.gates)),
+        ("epoch", "The epoch of the last leader that connected.", lambda: hub.gates.default.epoch),
     ):
         Gauge(f"tollgate_cell_{name}", meaning, registry=registry).set_function(read)
     return registry

@@ -1,4 +1,7 @@
-"""A cell's copy of the leader's packs, so that each crosses to the cell once."""
+"""A cell's copy of the leader's packs, so that each crosses to the cell once.
+
+There is one relay for each gate, since each has its own leader and its own packs.
+"""
 
 import asyncio
 import time
@@ -10,6 +13,7 @@ from aiohttp import web
 from prometheus_client import Counter
 
 from tollgate.base.errors import Unavailable
+from tollgate.cell.gates import ServedGate, ServedGates
 from tollgate.packs.room import fault_for
 from tollgate.packs.transfer import (
     CHUNK_BYTES,
@@ -22,8 +26,9 @@ from tollgate.packs.transfer import (
     parse,
     wants_fresh,
 )
-from tollgate.protocol.cell_status import PADDING
-from tollgate.protocol.connection import LINK_ERRORS
+from tollgate.protocol.connection import LINK_ERRORS, PADDING
+from tollgate.runtime.net import gate_in
+from tollgate.runtime.tasks import Background, race, shared_task
 from tollgate.runtime.tokens import Tokens
 
 WATCH_SECONDS = 0.5
@@ -50,7 +55,7 @@ def _kind(path: str) -> str:
 
 
 class _Copy:
-    """As much of one stream as this cell has."""
+    """The part of one stream that this cell has."""
 
     def __init__(self, folder: Path) -> None:
         self.log = PackStream(folder)
@@ -139,9 +144,7 @@ class Relay:
     def _extend(self, name: str, copy: _Copy, need: int) -> asyncio.Task[None]:
         if not copy.extending or copy.extending.done():
             path = f"streams/{name}?start={copy.log.length}&need={need}"
-            copy.extending = asyncio.create_task(self._download(path, copy.log))
-            # Those who asked may have left before it fails.
-            copy.extending.add_done_callback(lambda task: task.cancelled() or task.exception())
+            copy.extending = shared_task(self._download(path, copy.log))
         return copy.extending
 
     async def _download_whole(self, wanted: TreeRequest | SourceRequest, fresh: bool) -> PackStream:
@@ -174,3 +177,43 @@ class Relay:
             self._failed = None
         finally:
             copying.cancel()
+
+
+class Relays:
+    def __init__(
+        self,
+        gates: ServedGates,
+        folder: Path,
+        session: aiohttp.ClientSession,
+        tokens: Tokens,
+        beat_seconds: float,
+    ) -> None:
+        self._gates, self._folder, self._session, self._tokens = gates, folder, session, tokens
+        self._beat_seconds = beat_seconds
+        self._relays: dict[ServedGate, tuple[Relay, asyncio.Task[None]]] = {}
+        self._watches = Background()
+        self.received, self.sent = byte_counters()
+
+    def of(self, served: ServedGate) -> Relay:
+        if served not in self._relays:
+            counters = self.received, self.sent
+            relay = Relay(self._folder, self._session, self._tokens, lambda: served.leader_url, counters)
+            watch = relay.watch_leader(lambda: served.is_attentive, served.coordinators, self._beat_seconds)
+            self._relays[served] = relay, self._watches.start(watch)
+        return self._relays[served][0]
+
+    async def handle(self, request: web.Request) -> web.StreamResponse:
+        if not (served := self._gates.get(gate_in(request))):
+            raise Unavailable("this cell has no leader to fetch from")
+        return await self.of(served).handle(request)
+
+    async def run(self) -> None:
+        await race(self._watches.run(), self._follow_gates())
+
+    async def _follow_gates(self) -> None:
+        while True:
+            for served in self._gates:
+                self.of(served)
+            for served in self._relays.keys() - self._gates:
+                self._relays.pop(served)[1].cancel()
+            await asyncio.sleep(self._beat_seconds)

@@ -34,19 +34,19 @@ def _name(kind: str, gate_branch: str, build: int | str) -> str:
 
 
 def trial_branch(kind: BuildKind, gate_branch: str) -> str:
-    """For `tollgate check`. The name tells its age, so that a leader sweeps it only once it is forgotten."""
+    """A branch of `tollgate check` tells its age, so that a leader sweeps it only once it is forgotten."""
     return _name(kind, gate_branch, f"check{int(time.time())}")
 
 
 class Branches:
-    """Of one gate. Call `sweep` and `push` from one task."""
+    """Pushes and deletes one gate's branches. Call `sweep` and `push` from one task."""
 
     def __init__(self, ci: Ci, mirror: Mirror, origin: Origin) -> None:
         self._ci, self._mirror, self._origin = ci, mirror, origin
         self._own = re.compile(rf"{CI_BRANCHES}\w+/{re.escape(mirror.repo.branch)}/(\d+|check(\d+))-\w{{12}}")
         # Oldest first.
         self.unwanted: dict[str, None] = {}
-        # With the host's refusal.
+        # Each is kept with the host's refusal.
         self.undeletable: dict[str, str] = {}
 
     def prepare(self, ready: Prepared) -> CiRun:
@@ -56,7 +56,7 @@ class Branches:
         A control's second run is named as a change's build is.
         """
         build = ready.build
-        kind = TRY if build.is_aside else "chain" if build.ci else build.job_kind
+        kind = TRY if build.is_side_build else "chain" if build.ci else build.job_kind
         branch = _name(kind, self._mirror.repo.branch, build.id)
         message = f"Tollgate build {build.id}\n\nNonce: {branch.rpartition('-')[2]}\n"
         commit = self._mirror.objects.write_commit(ready.tree, [ready.parent], message)
@@ -68,7 +68,7 @@ class Branches:
         return self._ci.branches_per_push - min(len(self.unwanted), self._ci.branches_per_push // 2)
 
     async def on_origin(self) -> dict[str, str]:
-        """With their commits. Those of another gate, of a person, or of a running `check` are left out."""
+        """Gives each branch's commit. It leaves out another gate's, a person's and a running `check`'s."""
         found = await self._mirror.peek_branches(CI_BRANCHES.rstrip("/"))
         samples = [_name(kind, self._mirror.repo.branch, 0) for kind in (*get_args(BuildKind), TRY)]
         for name in found:

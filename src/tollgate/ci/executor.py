@@ -1,6 +1,6 @@
 """Gives builds to a team's CI, for one term: each is put on record, and then pushed as a branch of its own.
 
-  prepare ─> queue ─> record ─> push ─> the CI ─> forge or inbox ─> follower ─> core
+  prepare ─> queue ─> record ─> push ─> the CI ─> forge or inbox ─> tracker ──> core
                                                                                  │
                                           cancel the run, delete the branch <─ release
 
@@ -20,15 +20,15 @@ from tollgate.base.config import Ci
 from tollgate.base.errors import Unavailable
 from tollgate.ci.branches import Branch, Branches
 from tollgate.ci.cancels import Cancels, run_command
-from tollgate.ci.follower import CiListener, Followed, Follower
 from tollgate.ci.inbox import Inbox
 from tollgate.ci.late_reports import RECENT_BUILDS, LateReports
 from tollgate.ci.preparer import Prepared, Preparer
+from tollgate.ci.tracker import CiListener, Tracked, Tracker
 from tollgate.core.ci_runs import CI_MACHINE, DEFECTIVE, REFUSED, Check, CiRun
+from tollgate.core.losses import ci_losses
 from tollgate.core.model import Build
-from tollgate.core.sides.model import GAVE_WAY
+from tollgate.core.side_builds.model import GAVE_WAY
 from tollgate.core.state import State
-from tollgate.core.verdicts import ci_losses
 from tollgate.forge.ci_checks import ForgeChecks
 from tollgate.git.commits import LandingCommit, read_landings
 from tollgate.git.mirror.mirror import Mirror
@@ -67,8 +67,8 @@ class CiExecutor:
         self.live = ci.max_builds if origin.takes_pushes else 0
         self.why_no_tries = None if self.live else DRY_RUN
         self._branches = Branches(ci, mirror, origin)
-        self._follower = Follower(ci, listener, self._repeats)
-        self.late, self.inbox = late, Inbox(ci, self._follower, late, listener)
+        self._tracker = Tracker(ci, listener, self._repeats)
+        self.late, self.inbox = late, Inbox(ci, self._tracker, late, listener)
         self._preparer, self._tasks = preparer, Background()
         self._preparing: dict[int, asyncio.Task[None]] = {}
         self._cancels = Cancels()
@@ -84,23 +84,23 @@ class CiExecutor:
         self._trouble: str | None = None
 
     def read_from(self, forge: ForgeChecks) -> None:
-        self._follower.forge, self.late.forge, forge.on_unwatched = forge, forge, self.late.heard
+        self._tracker.forge, self.late.forge, forge.on_unwatched = forge, forge, self.late.heard
         self._cancels.ways.append(lambda branch: forge.cancel(branch.commit))
 
     @property
     def busy(self) -> int:
-        return len(self._follower.builds)
+        return len(self._tracker.builds)
 
     @property
     def _room(self) -> int:
-        takes_only_one = self._last_tries or self._follower.crowding.takes_only_one
+        takes_only_one = self._last_tries or self._tracker.crowding.takes_only_one
         most = min(self.live, 1) if takes_only_one else self.live
-        return 0 if self._listener.now() < self._follower.rest_until else most - self.busy
+        return 0 if self._listener.now() < self._tracker.rest_until else most - self.busy
 
     @property
     def notices(self) -> list[str]:
-        notices = [*filter(None, [self._trouble]), *self._follower.notices, *self._cancels.notices]
-        notices += self._follower.crowding.notices
+        notices = [*filter(None, [self._trouble]), *self._tracker.notices, *self._cancels.notices]
+        notices += self._tracker.crowding.notices
         if kept := self._branches.undeletable:
             notices.append(
                 f"can't delete {len(kept)} branch(es) of ended builds: {next(iter(kept.values()))}"
@@ -112,20 +112,20 @@ class CiExecutor:
             if build.ci:
                 self.inbox.expect(build.ci.commit, build)
         for build in builds if self.live else ():
-            side = self._state.sides.with_run(build.id) if build.is_aside else None
+            side = self._state.side_builds.with_run(build.id) if build.is_side_build else None
             if build.ci and (tree := (side or self._state.candidates[build.candidate]).tree):
                 self.inbox.expect(build.ci.commit, build)
-                self._follow(build, tree).is_adopted = True
+                self._track(build, tree).is_adopted = True
                 self._note_last_try(build)
 
     def _note_last_try(self, build: Build) -> None:
-        if not build.is_aside and ci_losses.may_be_last_try(self._state, build):
+        if not build.is_side_build and ci_losses.may_be_last_try(self._state, build):
             self._last_tries.add(build.id)
 
-    def _follow(self, build: Build, tree: str) -> Followed:
-        followed = Followed(build, tree, hang_seconds=ci_losses.hang_seconds(self._state, build))
-        self._follower.builds[build.id] = followed
-        return followed
+    def _track(self, build: Build, tree: str) -> Tracked:
+        tracked = Tracked(build, tree, hang_seconds=ci_losses.hang_seconds(self._state, build))
+        self._tracker.builds[build.id] = tracked
+        return tracked
 
     async def start(self, builds: Sequence[ReadyBuild], steps: Sequence[tuple[str, str]]) -> None:
         for each in builds:
@@ -134,9 +134,9 @@ class CiExecutor:
                 self._prepare(self._queued, each.build, each.dispatch.tree)
         self._woken.set()
 
-    def _repeats(self, followed: Followed) -> bool:
-        if must := ci_losses.must_repeat(self._state, followed.build):
-            self._prepare(self._to_repeat, followed.build, followed.tree)
+    def _repeats(self, tracked: Tracked) -> bool:
+        if must := ci_losses.must_repeat(self._state, tracked.build):
+            self._prepare(self._to_repeat, tracked.build, tracked.tree)
         return must
 
     def _prepare(self, queue: dict[int, Prepared], build: Build, tree: str) -> None:
@@ -153,8 +153,8 @@ class CiExecutor:
         self._to_repeat.pop(build, None)
         self._last_tries.discard(build)
         # Otherwise its push, or a sweep, has yet to tell whether there is a branch.
-        if (followed := self._follower.drop(build)) and followed.pushed_at < math.inf:
-            self._retire(followed.run)
+        if (tracked := self._tracker.drop(build)) and tracked.pushed_at < math.inf:
+            self._retire(tracked.run)
         self._woken.set()
 
     def _retire(self, run: CiRun) -> None:
@@ -169,14 +169,14 @@ class CiExecutor:
         """The CI chooses its machines."""
 
     async def read_log(self, build: int, shard: int, worker: str, offset: int) -> LogChunk:
-        """Of a build from the time when the gate had workers. Its log went with the cells."""
+        """Only a build from the time when the gate had workers gets here. Its log went with the cells."""
         return LogChunk("", offset, done=True)
 
     async def run(self) -> None:
         self._listener.pool_changed(self.live, 1)
         await race(
             self._keep_pushing(),
-            self._follower.run(),
+            self._tracker.run(),
             self._cancels.run(),
             self._tasks.run(),
             self.late.run(self._landings_before_a_restore),
@@ -215,10 +215,10 @@ class CiExecutor:
 
     def _stop_tries_in_the_way(self) -> None:
         """The newest go first. A build that has ended gives its room up in a moment."""
-        builds = [each.build for each in self._follower.builds.values()]
-        if tries := [each for each in builds if each.is_aside and each.live]:
-            waiting = sum(not each.build.is_aside for each in self._queued.values())
-            lacking = waiting and waiting - self._room - sum(not each.live for each in builds)
+        builds = [each.build for each in self._tracker.builds.values()]
+        if tries := [each for each in builds if each.is_side_build and each.live]:
+            waiting = sum(not each.build.is_side_build for each in self._queued.values())
+            lacking = waiting - self._room - sum(not each.live for each in builds) if waiting else 0
             for build in tries[::-1][: max(0, lacking)]:
                 self._listener.build_lost(build.id, GAVE_WAY, None)
 
@@ -226,21 +226,21 @@ class CiExecutor:
         on_origin = await self._branches.on_origin()
         # This shows that it still led after the listing, so none of those is a later leader's.
         await self._listener.stored()
-        wanted = {each.run.branch: each for each in self._follower.builds.values()}
+        wanted = {each.run.branch: each for each in self._tracker.builds.values()}
         for stray in self._branches.sweep(on_origin, wanted):
             self._cancels.add(stray, has_begun=False)
-        for name, followed in wanted.items():
-            self._compare(followed, is_there=on_origin.get(name) == followed.run.commit)
+        for name, tracked in wanted.items():
+            self._compare(tracked, is_there=on_origin.get(name) == tracked.run.commit)
         self._sweep_at = self._listener.now() + self._sweep_seconds
         self._sweep_seconds = min(2 * self._sweep_seconds, LAST_SWEEP_SECONDS)
 
-    def _compare(self, followed: Followed, *, is_there: bool) -> None:
-        build, run, now = followed.build, followed.run, self._listener.now()
-        if followed.pushed_at == math.inf and is_there:
-            self._follower.watch(followed, now if run.earlier else min(build.started_at or 0, now))
-        elif followed.pushed_at == math.inf:
+    def _compare(self, tracked: Tracked, *, is_there: bool) -> None:
+        build, run, now = tracked.build, tracked.run, self._listener.now()
+        if tracked.pushed_at == math.inf and is_there:
+            self._tracker.watch(tracked, now if run.earlier else min(build.started_at or 0, now))
+        elif tracked.pushed_at == math.inf:
             self._listener.build_lost(build.id, f"its push to {run.branch} did not arrive", None)
-        elif not (is_there or run.has_begun) and now > followed.pushed_at + LAG_SECONDS:
+        elif not (is_there or run.has_begun) and now > tracked.pushed_at + LAG_SECONDS:
             self._listener.build_lost(build.id, f"someone deleted or moved {run.branch}", None)
 
     async def _push(self) -> None:
@@ -248,39 +248,39 @@ class CiExecutor:
         await self._mirror.pace.until_free(sooner=0.3)
         batch = self._next_batch()
         await self._listener.stored()
-        self._follower.note_push(batch)
+        self._tracker.note_push(batch)
         errors = await self._branches.push([Branch(each.run.branch, each.run.commit) for each in batch])
         pushed_at = self._listener.now()
-        for followed in batch:
-            id, error = followed.build.id, errors.get(followed.run.branch)
+        for tracked in batch:
+            id, error = tracked.build.id, errors.get(tracked.run.branch)
             if isinstance(error, PushRefused):
-                self._refused(followed, str(error))
-            elif not error and id in self._follower.builds:
-                self._follower.watch(followed, pushed_at)
+                self._refused(tracked, str(error))
+            elif not error and id in self._tracker.builds:
+                self._tracker.watch(tracked, pushed_at)
             elif not error:
-                self._retire(followed.run)
+                self._retire(tracked.run)
         # The sweep that follows shows whether such a push happened.
         if unknown := next((each for each in errors.values() if not isinstance(each, PushRefused)), None):
             raise unknown
 
-    def _refused(self, followed: Followed, why: str) -> None:
+    def _refused(self, tracked: Tracked, why: str) -> None:
         """Nothing tells a hook's objection to a tree from that hook's outage, so this blames nobody."""
-        id, name = followed.build.id, followed.run.checks[0].name
+        id, name = tracked.build.id, tracked.run.checks[0].name
         self._listener.check_reported(id, Check(name, "error", said=REFUSED))
         self._listener.build_lost(id, why, None)
-        if not followed.build.is_aside:
-            self._follower.count_loss()
+        if not tracked.build.is_side_build:
+            self._tracker.count_loss()
         # Someone's branch may be in the way.
         self._sweep_at = 0.0
 
-    def _next_batch(self) -> list[Followed]:
+    def _next_batch(self) -> list[Tracked]:
         due = [self._to_repeat.pop(id) for id in [*self._to_repeat][: self._branches.room]]
         room = min(self._room, self._branches.room - len(due))
         wanted = self._last_tries & self._queued.keys() or self._queued
         first = heapq.nsmallest(room, wanted, lambda id: (self._queued[id].build.priority, id))
         return [*filter(None, map(self._put_on_record, [*due, *map(self._queued.pop, first)]))]
 
-    def _put_on_record(self, ready: Prepared) -> Followed | None:
+    def _put_on_record(self, ready: Prepared) -> Tracked | None:
         """Returns it if it is to be pushed."""
         build = ready.build
         if ready.trouble:
@@ -291,15 +291,15 @@ class CiExecutor:
         except Unavailable as error:
             self._listener.build_lost(build.id, f"its commit could not be made: {error}", None)
             return None
-        if build.ci and self._follower.drop(build.id):
+        if build.ci and self._tracker.drop(build.id):
             self._retire(build.ci)
         if not self._listener.sent_to_ci(build.id, run):
             self._listener.build_lost(build.id, "its first run no longer counts", None)
             return None
         self.inbox.expect(run.commit, build)
-        followed = self._follow(build, ready.tree)
+        tracked = self._track(build, ready.tree)
         if not ready.defect:
-            return followed
+            return tracked
         self._listener.check_reported(build.id, Check(run.checks[0].name, "error", said=DEFECTIVE))
         self._listener.build_aborted(build.id, ready.defect, CI_MACHINE)
         return None

@@ -6,8 +6,8 @@ from tollgate.api.schemas import CheckReceipt, CheckReport
 from tollgate.base.config import Ci
 from tollgate.base.errors import NotFound, TollgateError
 from tollgate.ci import one_run, wording
-from tollgate.ci.follower import CiListener, Follower, link
 from tollgate.ci.late_reports import LateReports
+from tollgate.ci.tracker import CiListener, Tracker, link
 from tollgate.core.ci_runs import Check, CheckState, CiRun
 from tollgate.core.model import Build
 
@@ -17,8 +17,8 @@ T = TypeVar("T")
 
 
 class Inbox:
-    def __init__(self, ci: Ci, follower: Follower, late: LateReports, listener: CiListener) -> None:
-        self._checks, self._follower, self._listener = tuple(map(Check, ci.checks)), follower, listener
+    def __init__(self, ci: Ci, tracker: Tracker, late: LateReports, listener: CiListener) -> None:
+        self._checks, self._tracker, self._listener = tuple(map(Check, ci.checks)), tracker, listener
         self._late = late
         # Both are by commit, oldest first.
         self._builds: dict[str, int] = {}
@@ -27,7 +27,7 @@ class Inbox:
     def expect(self, commit: str, build: Build) -> None:
         _remember(self._builds, commit, build.id, REMEMBERED_BUILDS)
         # Nothing rests on a try's pass, so no later report on it may pause the gate.
-        if not build.is_aside:
+        if not build.is_side_build:
             self._late.expect(build)
 
     def trial(self, commit: str) -> CiRun:
@@ -47,15 +47,15 @@ class Inbox:
         build = self._builds.get(commit)
         if not build and commit not in self._trials and (earlier := await self._late.build_of(commit)):
             build = earlier.id
-        followed = self._follower.builds.get(build or 0)
+        tracked = self._tracker.builds.get(build or 0)
         if Check(check.name) not in self._checks:
-            if followed:
-                followed.stray = f"it reported {check.name!r}, which is not in ci.checks"
+            if tracked:
+                tracked.stray = f"it reported {check.name!r}, which is not in ci.checks"
             raise TollgateError(
                 f"{check.name!r} is not in ci.checks, which has {wording.names(self._checks)}"
             )
-        if followed and followed.build.live and followed.run.commit == commit:
-            self._follower.posted(followed, check, report.tests or ())
+        if tracked and tracked.build.live and tracked.run.commit == commit:
+            self._tracker.posted(tracked, check, report.tests or ())
             return CheckReceipt(build=build, counted=True)
         self._late.posted(commit, check)
         if commit in self._trials:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from tollgate.base.config import Ci
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.ci import one_run
-from tollgate.ci.follower import CiListener, link
+from tollgate.ci.tracker import CiListener, link
 from tollgate.core.ci_runs import Check, CiRun
 from tollgate.core.model import Build
 from tollgate.core.state import State
@@ -66,7 +66,7 @@ class LateReports:
         return self._recent.get(commit)
 
     def heard(self, commit: str, result: CheckResult) -> None:
-        """From the forge. Where it lists the runs, each one's pass has been waited for."""
+        """Takes a result from the forge. Where that lists the runs, each one's pass has been waited for."""
         if result.state == "failed" and result.doubt:
             # Only a reading tells whether that run counts.
             if self._pass_on(commit):
@@ -80,7 +80,7 @@ class LateReports:
         if reason := one_run.second_ending(passed.build.id, passed.run.check(late.name), late):
             log.warning("the CI has contradicted a pass", reason=reason)
             self._listener.pause(reason)
-            self._listener.pass_doubted(passed.build.id, one_run.as_second_run(late))
+            self._listener.pass_contradicted(passed.build.id, one_run.as_second_run(late))
             self._read_at[commit] = float("inf")
         elif (vetted := one_run.vetted(passed.run, late)).state == "error" and late.run:
             self._keep_from_landing(passed.build, vetted)
@@ -182,7 +182,7 @@ class LateReports:
     def _keep_from_landing(self, build: Build, late: Check) -> None:
         change = self._state.changes.get(build.change or 0)
         if build.kind == "chain" and change and change.state == "queued":
-            self._listener.pass_doubted(build.id, late)
+            self._listener.pass_contradicted(build.id, late)
 
 
 def _as_passed(landed: Build, now: float) -> Build:

@@ -26,7 +26,7 @@ def summary(run: CiRun) -> str:
 def log_of(run: CiRun, *, has_ended: bool) -> str:
     """It only grows, as a log does."""
     heading = f"The CI has the log. It got this build as commit {run.commit}, on {run.branch}.\n"
-    return heading + summary(run) * has_ended
+    return heading + summary(run) if has_ended else heading
 
 
 def why_lost(ci: Ci, run: CiRun, hang_seconds: float) -> str:

@@ -16,23 +16,26 @@ from tollgate.cli.options import unix_time
 from tollgate.cli.output import print_json, print_table, say
 from tollgate.cli.unconfirmed import key_for
 from tollgate.cli.wording import pause_times
-from tollgate.core import id_lists
+from tollgate.core.explain import id_lists
 
 _STATUS_TRIES = 5
 
 
 @click.command()
 @click.option("--reason", default="", help="Shown to everyone who asks why nothing merges.")
-@click.option("--from", "start", metavar="TIME", callback=unix_time, help="When it begins.  [default: now]")
-@click.option("--until", metavar="TIME", callback=unix_time, help="When it ends by itself.")
-@click.option("--key", help="Runs with the same key, reason, times and token are one pause.")
+@click.option(
+    "--from", "start", metavar="TIME", callback=unix_time, help="When the pause begins.  [default: now]"
+)
+@click.option("--until", metavar="TIME", callback=unix_time, help="When the pause ends by itself.")
+@click.option("--key", help="Makes a repeat safe: the same key, reason, times and token give one pause.")
 @gate_command
 async def pause(gate: Gate, reason: str, start: float | None, until: float | None, key: str | None) -> None:
     """Stop landing and failing changes. Approvals are still taken, and builds still run.
 
-    Each run makes a pause of its own, with an id for `resume`, unless it has the --key of another, or
-    repeats an unconfirmed run with the same home folder. A TIME is in ISO 8601, such as 2030-12-24T18:00Z.
-    Without a zone, it is local time.
+    Each use makes a new pause, and prints its id for `resume`. If the gate did not answer, run the same
+    command again from the same account: that repeats the request, and makes no second pause.
+
+    A TIME is in ISO 8601, such as 2030-12-24T18:00Z. Without a zone, it is local time.
     """
     times = {name: at for name, at in (("from", start), ("until", until)) if at is not None}
     async with gate.client() as client:
@@ -56,11 +59,14 @@ async def pause(gate: Gate, reason: str, start: float | None, until: float | Non
     "--confirm",
     metavar="IDS",
     default="",
-    help="Let these changes land, such as 3,7-9, though a restore found no trace of them.",
+    help="After a restore, let these changes land though it found no trace of them, such as 3,7-9.",
 )
 @gate_command
 async def resume(gate: Gate, id: int | None, every: bool, confirm: str) -> None:
-    """End or cancel the pause ID, or end the only one in force. Others end when their cause does."""
+    """End the pause ID, or cancel it if it has not begun. With no ID, end the only pause in force.
+
+    A pause that has no id, such as one for a red main, ends by itself when its cause does.
+    """
     if not re.match(id_lists.PATTERN, confirm):
         raise click.UsageError("--confirm takes ids of changes, such as 3,7-9")
     if id and every:
@@ -128,7 +134,7 @@ def _resumes(
 async def take_over(gate: Gate) -> None:
     """Take the branch from a gate that is gone, and adopt its queue and its verdicts.
 
-    Stop the other gate first. If it comes back, it is refused, as this one was.
+    Stop the other gate first. If it comes back, it can no longer push to the branch.
     """
     async with gate.client() as client:
         _print_merging(gate, await client.call("POST", "/v1/take-over"))
@@ -160,7 +166,7 @@ async def machines(gate: Gate) -> None:
 @click.argument("machine")
 @gate_command
 async def drain(gate: Gate, machine: str) -> None:
-    """Give MACHINE no new builds. Those that it runs go on: `machines` shows when it is idle."""
+    """Give MACHINE no new builds. It finishes the ones that it has, and `machines` shows when it is idle."""
     await _set_drain(gate, "PUT", machine, "gets no new builds")
 
 

@@ -6,11 +6,12 @@ from pathlib import Path
 import click
 
 from tollgate.audit import checks, evidence
+from tollgate.audit.checks import require_rewinds_on_record
 from tollgate.audit.ci_checks import is_of_ci
 from tollgate.audit.evidence import Evidence
 from tollgate.audit.findings import CHECKS, PROMISES, Findings
-from tollgate.audit.rewinds import require_rewinds_on_record
-from tollgate.base.config import CONFIG_FILE, load_config
+from tollgate.base.config import CONFIG_FILE
+from tollgate.base.config_file import load_config
 from tollgate.base.errors import TollgateError
 from tollgate.cli.connection import Gate, find_gate
 from tollgate.cli.options import FOLDER, gate_option, json_option
@@ -26,7 +27,7 @@ class CouldNotRun(click.ClickException):
 
 @click.command()
 @click.option(
-    "--dir", "folder", type=FOLDER, help="A gate that `up` started. Otherwise TOLLGATE_URL names it."
+    "--dir", "folder", type=FOLDER, help="A gate that `up` started. Otherwise TOLLGATE_URL names the gate."
 )
 @click.option("--repo", help="The origin's URL or path. With TOLLGATE_URL, give this or --config.")
 @click.option(

@@ -35,20 +35,45 @@ COUNT = click.IntRange(min=1)
 @click.command()
 @click.argument("name", metavar="WORKLOAD")
 @click.option(
-    "--speed", type=click.FloatRange(0.01, 1e6), default=60, help="Workload seconds per real second."
+    "--speed",
+    type=click.FloatRange(0.01, 1e6),
+    default=60,
+    help="How many seconds of the workload pass in one real second.",
 )
-@click.option("--seed", type=int, default=1, help="Of a named workload. A file brings its own.")
-@click.option("--policy", type=click.Choice(["classic", "wide", "scouted"]), help="[default: the gate's]")
-@click.option("--store", type=click.Choice(["sqlite", "etcd"]), help="[default: etcd if a fault strikes it]")
-@click.option("--merge-method", type=click.Choice(["merge", "squash"]), help="[default: merge]")
+@click.option("--seed", type=int, default=1, help="The seed of a named workload. A file has its own.")
+@click.option(
+    "--policy",
+    type=click.Choice(["classic", "wide", "scouted"]),
+    help="The policy that chooses the builds.  [default: the gate's]",
+)
+@click.option(
+    "--store",
+    type=click.Choice(["sqlite", "etcd"]),
+    help="The store.  [default: etcd if the workload has a fault of the store]",
+)
+@click.option(
+    "--merge-method", type=click.Choice(["merge", "squash"]), help="How changes land.  [default: merge]"
+)
 @declared_option
-@click.option("--workers-per-machine", type=COUNT, help="[default: 12, or what gives 250 machines]")
-@click.option("--nodes-per-process", type=COUNT, help="[default: a machine's, in a large pool]")
+@click.option(
+    "--workers-per-machine",
+    type=COUNT,
+    help="How many workers share one cache.  [default: 12, or what gives 250 machines]",
+)
+@click.option(
+    "--nodes-per-process",
+    type=COUNT,
+    help="How many workers share one process.  [default: a machine's, in a large pool]",
+)
 @click.option("--out", type=FOLDER, help="Keep the evidence and logs here, for `tollgate audit --run`.")
 @click.option("--json", "as_json", is_flag=True, help="Print the figures as one line of JSON.")
 @click.option("--prepare", type=FOLDER, help="Only write the workload's origin, as this bare repository.")
-@click.option("--origin", help="Play on the gate at TOLLGATE_URL. This is its origin, from --prepare.")
-@click.option("--script", help="With --origin: its fake job's command, a file or a URL that this will serve.")
+@click.option(
+    "--origin", help="Play on the gate at TOLLGATE_URL, whose repository this is. Make it with --prepare."
+)
+@click.option(
+    "--script", help="With --origin: the file or URL at which that gate's fake job reads its script."
+)
 @click.option("--dir", "running", type=FOLDER, help="Play on this gate, which `up` started.")
 def bench(
     name: str,
@@ -174,7 +199,9 @@ def _target(running: Path | None, origin: str | None, script: str | None) -> Tar
     if running:
         config = LocalCluster.open(running).config
         if [job.runner for job in config.jobs] != ["fake"]:
-            raise TollgateError(f'the gate in {running} needs one job, with runner = "fake": see docs/lab.md')
+            raise TollgateError(
+                f'the gate in {running} needs one job, with runner = "fake": see docs/design/lab.md'
+            )
         origin, script = config.repo.url, config.jobs[0].command
     if not (origin and script):
         raise TollgateError("a gate that is running needs both --origin and --script, or --dir")

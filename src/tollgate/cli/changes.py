@@ -29,10 +29,13 @@ FULL_ID = re.compile(r"[0-9a-fA-F]{40}")
 @click.option(
     "--timeout", type=click.FloatRange(min=0), metavar="SECONDS", help="Stop waiting after this long."
 )
-@click.option("--after", type=int, metavar="ID", help="Land only if that change has landed.")
-@click.option("--key", help="The same key always gives the same change.  [default: a new one]")
-@click.option("--author", help="Shown in the queue.  [default: the commit's]")
-@click.option("--title", help="Shown in the queue.  [default: the commit's subject]")
+@click.option("--after", type=int, metavar="ID", help="Land this change only after change ID has landed.")
+@click.option(
+    "--key",
+    help="Makes the command safe to repeat: one key always gives the same change.  [default: a new one]",
+)
+@click.option("--author", help="The author that the queue shows.  [default: the commit's]")
+@click.option("--title", help="The title that the queue shows.  [default: the commit's subject]")
 @gate_command
 async def approve(
     gate: Gate, rev: str, wait: bool, timeout: float | None, key: str | None, **fields: Any
@@ -42,10 +45,10 @@ async def approve(
     REV is a full commit id, or any name for one in the clone that you are in. Push it first. The approval is
     of that one commit: whatever is pushed to its branch later is not approved.
 
-    With --wait, a failure that is not yet confirmed is printed at once. The command then waits for its proof,
-    and if that overturns it, for the change that the gate queues in its place.
+    With --wait, the command prints a failure as soon as there is one, and then waits until it is confirmed.
+    If it is overturned instead, the gate queues the commit again, and the command follows that change.
 
-    If its class is full, it is not queued and the command fails. With --wait, it waits its turn.
+    If the change's class is full, the command fails, or with --wait it waits for a place.
     """
     commit, ref = resolve(rev)
     key = uuid.uuid4().hex if key is None else key
@@ -80,10 +83,11 @@ async def approve(
 @click.option("--wait", is_flag=True, help="Wait for the verdicts. Exits 0 only if all merged.")
 @gate_command
 async def retry(gate: Gate, changes: tuple[int, ...], alone: bool, wait: bool) -> None:
-    """Approve the commits of ended changes again, as new changes at the back of the queue.
+    """Approve the commits of failed or withdrawn changes again, as new changes at the back of the queue.
 
-    A stack goes in one go: name any change in it. Its failed parents come along, and so do the changes that
-    failed because it did. Any that are still queued, and bound to fail, are withdrawn and approved again.
+    To retry a stack, name any change in it. Its failed parents are retried too, and so are the changes that
+    failed because it did. A child that is still queued could only fail, so it is withdrawn and approved
+    again.
     """
     async with gate.client(patience=math.inf if wait else 120) as client:
         request = {"changes": changes, "key": uuid.uuid4().hex, "alone": alone, "replace_queued": True}
@@ -109,7 +113,7 @@ async def retry(gate: Gate, changes: tuple[int, ...], alone: bool, wait: bool) -
 @click.option("--wait", is_flag=True, help="Wait for the verdict. Exits 0 only if the revert merged.")
 @gate_command
 async def revert(gate: Gate, change: int, wait: bool) -> None:
-    """Make the commit that undoes merged change ID, and approve it. It is tested like any change.
+    """Make a commit that undoes the merged change ID, and approve it. It is tested like any change.
 
     Only that change is undone: not those that landed with it, its parents, or what it merged from main.
     """
@@ -153,7 +157,7 @@ async def withdraw(gate: Gate, change: int) -> None:
 @click.option("--urgent", is_flag=True, help="Let it land even while an admin has paused merging.")
 @gate_command
 async def promote(gate: Gate, change: int, urgent: bool) -> None:
-    """Move change ID, and its queued parents, to the front. The changes that it passes are rebuilt."""
+    """Move change ID, and its queued parents, to the front. The changes that it overtakes are rebuilt."""
     async with gate.client() as client:
         _print_change(gate, await client.call("POST", f"/v1/changes/{change}/promote", {"urgent": urgent}))
 
@@ -163,9 +167,10 @@ async def promote(gate: Gate, change: int, urgent: bool) -> None:
 @click.option("--reason", required=True, help="Why main's jobs can't pass it. This is kept on record.")
 @gate_command
 async def waive(gate: Gate, change: int, reason: str) -> None:
-    """Let change ID, an edit of the jobs file, land once its own jobs pass, without main's.
+    """Let change ID, which edits the jobs file, land once its own jobs pass, even if main's jobs don't.
 
-    It holds for that commit, until main's jobs change. If the change has failed, retry it afterwards.
+    The waiver is for that commit, and lasts until main's jobs change. If the change has already failed,
+    retry it afterwards.
     """
     async with gate.client() as client:
         reply = await client.call("POST", f"/v1/changes/{change}/waive", {"reason": reason})

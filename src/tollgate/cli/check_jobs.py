@@ -8,7 +8,8 @@ from pathlib import Path
 import msgspec
 
 from tollgate.api.schemas import JobsFileView
-from tollgate.base.config import Config, Job, JobLimits, Repo, load_config
+from tollgate.base.config import Config, Job, JobLimits, Repo
+from tollgate.base.config_file import load_config
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE
 from tollgate.base.jobs_file import BadJobsFile, parse_jobs_file, require_small

@@ -31,7 +31,7 @@ folder_option = click.option(
     "--dir",
     "folder",
     type=click.Path(path_type=Path),
-    help="A gate that `up` started. Otherwise TOLLGATE_URL and TOLLGATE_TOKEN name the gate.",
+    help="The folder of a gate that `up` started. Otherwise TOLLGATE_URL and TOLLGATE_TOKEN name the gate.",
 )
 
 

@@ -13,7 +13,7 @@ from tollgate.lab.bench.figures import Result
 from tollgate.lab.bench.run import LocalBench, Watcher, work_folder
 from tollgate.lab.workloads.workload import Approve, Defect, Event, Fault, Header, Withdraw, Workload
 from tollgate.local.manifest import Shape
-from tollgate.local.trial import merge_one_change
+from tollgate.local.starter import merge_one_change
 
 HEADER = Header(workload="demo", workers=96, shards=2, flake_rate=0.02, components=40, files=5)
 SHAPE = Shape(coordinators=3, workers=HEADER.workers, workers_per_machine=24, nodes_per_process=24, cells=1)
@@ -47,7 +47,12 @@ def demo_workload() -> Workload:
 
 
 @click.command()
-@click.option("--speed", type=click.FloatRange(1, 2000), default=240, help="Lower it to watch for longer.")
+@click.option(
+    "--speed",
+    type=click.FloatRange(1, 2000),
+    default=240,
+    help="How many times faster than real time it plays. Lower it to watch for longer.",
+)
 @click.option("--stay", is_flag=True, help="Keep the cluster and its dashboard up until Ctrl-C.")
 @declared_option
 def demo(speed: float, stay: bool, declared: bool) -> None:

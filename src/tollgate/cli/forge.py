@@ -6,7 +6,8 @@ from pathlib import Path
 
 import click
 
-from tollgate.base.config import Config, load_config
+from tollgate.base.config import Config
+from tollgate.base.config_file import load_config
 from tollgate.base.errors import TollgateError
 from tollgate.cli.options import config_option, gate_option
 from tollgate.cli.output import say
@@ -24,7 +25,7 @@ from tollgate.runtime.tokens import Tokens, write_token
 @click.option("--gate-url", help="Where the forge reaches the gate.  [default: the dashboard's address]")
 @click.pass_context
 def connect(context: click.Context, config_file: Path, gate_name: str | None, gate_url: str | None) -> None:
-    """Point the forge's webhook at the gate, and set what else the gate can set by itself.
+    """Point the forge's webhook at the gate, and make the other settings that the gate is allowed to.
 
     It signs in with a file in the tokens folder: `gitea`, an access token, or `github.pem`, the App's private
     key. Pull requests that were approved before now are left alone. Exits 1 if a setting is left for you.
@@ -69,6 +70,9 @@ def connect(context: click.Context, config_file: Path, gate_name: str | None, ga
         problems += standing.problems
         for problem in standing.problems:
             say(problem, err=True)
+    if config.security.tls_ca and url.startswith("https:") and url in config.cluster.coordinators.values():
+        say(f"The forge must trust {config.security.tls_ca}, or it delivers no webhook to {url}.")
+    say("Now run `tollgate check`, which tests that the login in repo.url may push.")
     if problems:
         raise SystemExit(1)
 

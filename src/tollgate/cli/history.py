@@ -28,7 +28,7 @@ FLAKE_HEADINGS = {
 
 @click.command()
 @click.argument("words", nargs=-1)
-@click.option("--author", help="Only changes whose author's name contains this.")
+@click.option("--author", help="List only changes whose author's name contains this.")
 @click.option("--page", default=1, type=click.IntRange(1, 10**9), help="Which page to show.")
 @click.option("--limit", default=20, type=click.IntRange(1, 1000), help="How many changes a page has.")
 @gate_command
@@ -90,7 +90,9 @@ async def flakes(gate: Gate, limit: int) -> None:
 
 
 @click.command()
-@click.option("--days", default=7, type=click.IntRange(1, 90), help="How many days, in UTC, up to today.")
+@click.option(
+    "--days", default=7, type=click.IntRange(1, 90), help="How many days to cover, in UTC, up to today."
+)
 @click.option("--limit", default=20, type=click.IntRange(1, 10_000), help="How many projects to list.")
 @gate_command
 async def report(gate: Gate, days: int, limit: int) -> None:

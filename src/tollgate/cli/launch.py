@@ -15,7 +15,7 @@ import msgspec
 
 from tollgate.cli.main import main
 from tollgate.local.processes import Launch, find
-from tollgate.runtime.supervisor import fork
+from tollgate.runtime.process import fork
 
 POLL_SECONDS = 0.1
 

@@ -12,25 +12,17 @@ import click
 import msgspec
 import pygit2
 
-from tollgate.base.config import (
-    CONFIG_FILE,
-    SQLITE_FILE,
-    Config,
-    Overrides,
-    Queue,
-    load_config,
-    parse_config,
-    resolve_repo,
-)
+from tollgate.base.config import CONFIG_FILE, SQLITE_FILE, Config, Queue
+from tollgate.base.config_file import Overrides, load_config, parse_config, resolve_repo
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE
 from tollgate.cli.options import FOLDER, branch_option, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
 from tollgate.cli.setup import tell_of_undeclared_jobs
 from tollgate.local import preflight
-from tollgate.local.advice import advice_on_jobs
 from tollgate.local.cluster import LocalCluster, Report
 from tollgate.local.manifest import Node, Shape
+from tollgate.local.preflight import advice_on_jobs
 from tollgate.local.readiness import BranchTaken, awaited_choices, refused_gates
 from tollgate.local.starter import STARTER_JOB, make_starter_repository
 from tollgate.runtime.git_auth import shown_url
@@ -39,7 +31,9 @@ from tollgate.runtime.process import log_to_stderr
 from tollgate.store.guard.process import find_etcd
 from tollgate.worker.shell.presets import PRESETS
 
-dir_option = click.option("--dir", "folder", required=True, type=FOLDER, help="Holds all of the gate's data.")
+dir_option = click.option(
+    "--dir", "folder", required=True, type=FOLDER, help="The folder that holds all of the gate's data."
+)
 # Beyond this, processes of their own would cost many GiB.
 MOST_WORKER_PROCESSES = 500
 COUNT = click.IntRange(1, 50_000)
@@ -57,30 +51,44 @@ COUNT = click.IntRange(1, 50_000)
     type=click.Choice(list(PRESETS)),
     help="The tool whose output names the job's failed tests, as they happen.",
 )
-@click.option("--workers", type=COUNT, help="Worker nodes.  [default: 4, or one build's worth if more]")
-@click.option("--shards", type=int, help="Workers that run the job side by side.  [default: 1]")
-@click.option("--coordinators", type=click.IntRange(1, 9), help="Coordinators.  [default: 1]")
-@click.option("--store", type=click.Choice(["sqlite", "etcd"]), help="The store.  [default: sqlite]")
+@click.option(
+    "--workers", type=COUNT, help="How many workers to run.  [default: 4, or one build's worth if more]"
+)
+@click.option(
+    "--shards", type=int, help="How many copies of the job a build runs side by side.  [default: 1]"
+)
+@click.option("--coordinators", type=click.IntRange(1, 9), help="How many coordinators to run.  [default: 1]")
+@click.option(
+    "--store",
+    type=click.Choice(["sqlite", "etcd"]),
+    help="Where the gate keeps its record.  [default: sqlite]",
+)
 @click.option(
     "--policy",
     type=click.Choice(get_args(get_type_hints(Queue)["policy"])),
-    help=f"What to build, and when.  [default: {Queue().policy}]",
+    help=f"The policy that chooses the builds.  [default: {Queue().policy}]",
 )
 @click.option(
-    "--config", "config_file", type=click.Path(path_type=Path), help="Settings. Options override them."
+    "--config",
+    "config_file",
+    type=click.Path(path_type=Path),
+    help="A configuration file. The other options override it.",
 )
 @click.option(
     "--isolation/--no-isolation",
     default=None,
-    help="Without it, jobs can read the gate's tokens and push to the origin.  [default: isolation]",
+    help="Run jobs in a sandbox. Without one, they can read the gate's tokens and push to the origin."
+    "  [default: isolation]",
 )
 @click.option(
-    "--workers-per-machine", type=COUNT, help="Workers that share a cache.  [default: a quarter, up to 12]"
+    "--workers-per-machine",
+    type=COUNT,
+    help="How many workers share one cache.  [default: a quarter of them, up to 12]",
 )
 @click.option(
     "--nodes-per-process",
     type=COUNT,
-    help="Workers that share a process.  [default: 1, or 12 beyond 500 workers]",
+    help="How many workers share one process.  [default: 1, or 12 beyond 500 workers]",
 )
 @click.option("--take-over", is_flag=True, help="Take the branch and the queue of a gate that is gone.")
 @json_option

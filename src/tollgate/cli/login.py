@@ -29,7 +29,11 @@ ALREADY_ENDED = (401, 404)
 
 
 @click.command()
-@click.option("--no-browser", is_flag=True, help="For a browser on another machine: paste the answer back.")
+@click.option(
+    "--no-browser",
+    is_flag=True,
+    help="Print a link to open on another machine, and ask you to paste the answer.",
+)
 @folder_option
 @json_option
 def login(no_browser: bool, folder: Path | None, as_json: bool) -> None:

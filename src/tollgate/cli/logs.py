@@ -26,10 +26,12 @@ class Piece(NamedTuple):
 @click.argument("number", metavar="ID", type=click.IntRange(min=1))
 @click.option("--follow", "-f", is_flag=True, help="Print output as it comes, through rebuilds.")
 @click.option(
-    "--shard", type=click.IntRange(min=0), help="Only this shard.  [default: those that failed, else all]"
+    "--shard",
+    type=click.IntRange(min=0),
+    help="Print only this shard.  [default: those that failed, else all]",
 )
-@click.option("--build", "of_build", is_flag=True, help="ID is a build's, as `show` lists them.")
-@click.option("--try", "of_try", is_flag=True, help="ID is a try's.")
+@click.option("--build", "of_build", is_flag=True, help="Take ID as the id of a build, as `show` lists them.")
+@click.option("--try", "of_try", is_flag=True, help="Take ID as the id of a try.")
 @gate_command
 async def logs(
     gate: Gate, number: int, follow: bool, shard: int | None, of_build: bool, of_try: bool

@@ -16,7 +16,7 @@ SECTIONS = {
     "Try it": {
         "demo": ("demo", "Play a short workload on a throwaway cluster."),
         "up": ("local", "Start a whole gate on this machine."),
-        "down": ("local", "Stop it, and keep its data."),
+        "down": ("local", "Stop that gate, and keep its data."),
     },
     "Merge changes": {
         "login": ("login", "Sign in through your browser."),
@@ -25,7 +25,7 @@ SECTIONS = {
         "tries": ("tries", "List tries, or show or cancel one."),
         "approve": ("changes", "Queue a commit for main."),
         "withdraw": ("changes", "Take an approval back."),
-        "retry": ("changes", "Approve ended changes again."),
+        "retry": ("changes", "Approve failed or withdrawn changes again."),
         "revert": ("changes", "Undo a merged change."),
         "status": ("queries", "Show the gate and its queue."),
         "show": ("queries", "Explain one change."),
@@ -34,7 +34,7 @@ SECTIONS = {
     },
     "Run the gate": {
         "promote": ("changes", "Move a change to the front."),
-        "waive": ("changes", "Let an edit of the jobs land without main's."),
+        "waive": ("changes", "Excuse an edit of the jobs file from main's jobs."),
         "pause": ("admin", "Stop merging."),
         "resume": ("admin", "Merge again."),
         "take-over": ("admin", "Take the branch from a gate that is gone."),
@@ -53,7 +53,7 @@ SECTIONS = {
         "github": ("forge", "Connect the gate to a GitHub repository."),
         "coordinator": ("roles", "Run a coordinator."),
         "store": ("store", "Run, back up or restore the store."),
-        "cell": ("roles", "Run a cell."),
+        "cell": ("roles", "Run a cell, which links workers to the leader."),
         "worker": ("roles", "Run this machine's workers."),
         "git": ("roles", "Serve a bare repository, for trials."),
     },

@@ -26,8 +26,12 @@ def quarantine() -> None:
 
 @quarantine.command()
 @click.argument("test")
-@click.option("--reason", required=True, help="Shown to everyone who looks at the list.")
-@click.option("--until", metavar="TIME", callback=unix_time, help="When it ends.  [default: in two weeks]")
+@click.option(
+    "--reason", required=True, help="Why it is quarantined. Everyone who looks at the list sees this."
+)
+@click.option(
+    "--until", metavar="TIME", callback=unix_time, help="When the quarantine ends.  [default: in two weeks]"
+)
 @click.option(
     "--file",
     "files",
@@ -39,8 +43,8 @@ def quarantine() -> None:
 async def add(gate: Gate, test: str, reason: str, until: float | None, files: tuple[str, ...]) -> None:
     """Quarantine TEST, named as `flakes` names it, or replace its reason and times.
 
-    Running builds go on with the list that they have. A build that holds an unlanded edit of the test's own
-    file does not excuse it. A TIME is in ISO 8601, such as 2030-12-24T18:00Z.
+    Running builds keep the list that they have. A change that edits the test's own file must still pass the
+    test. A TIME is in ISO 8601, such as 2030-12-24T18:00Z.
     """
     async with gate.client() as client:
         reply = await client.call(
@@ -61,7 +65,7 @@ async def add(gate: Gate, test: str, reason: str, until: float | None, files: tu
 @click.argument("test")
 @gate_command
 async def remove(gate: Gate, test: str) -> None:
-    """End the quarantine of TEST. Running builds go on with the list that they have."""
+    """End the quarantine of TEST. Running builds keep the list that they have."""
     async with gate.client() as client:
         names = [each["test"] for each in (await client.get(PATH))["tests"]]
         # It is sent even so, in case the origin has yet to take an earlier removal.

@@ -11,9 +11,9 @@ from pathlib import Path
 import click
 import msgspec
 
-from tollgate.base.config import Config, Name, Security, Url, load_config
-from tollgate.base.errors import TollgateError
-from tollgate.base.validation import explain
+from tollgate.base.config import Config, Name, Security, Url
+from tollgate.base.config_file import load_config
+from tollgate.base.errors import TollgateError, explain
 from tollgate.cli.options import FOLDER, config_option
 from tollgate.runtime.folders import close_folder
 from tollgate.runtime.private_paths import declare_private, declare_role
@@ -22,7 +22,9 @@ from tollgate.runtime.tokens import Tokens
 
 ANY_PATH = click.Path(resolve_path=True, readable=False, path_type=Path)
 name_option = click.option("--name", required=True, help="This node's name under [cluster] in that file.")
-dir_option = click.option("--dir", "folder", required=True, type=FOLDER, help="Where it keeps its data.")
+dir_option = click.option(
+    "--dir", "folder", required=True, type=FOLDER, help="The folder that holds this node's data."
+)
 
 
 def _prepare(config_file: Path, section: str, name: str, folder: Path) -> Config:
@@ -75,21 +77,46 @@ def cell(config_file: Path, name: str, folder: Path) -> None:
 
 
 @click.command()
-@click.option("--cell", "cells", required=True, multiple=True, help="A cell's URL. Repeat, or use commas.")
-@click.option("--tokens-dir", required=True, type=FOLDER, help="Holds the file `worker`.")
+@click.option(
+    "--cell",
+    "cells",
+    required=True,
+    multiple=True,
+    help="A cell's URL. Repeat it, or use commas, to name several.",
+)
+@click.option(
+    "--tokens-dir", required=True, type=FOLDER, help="The folder that holds the token file `worker`."
+)
 @dir_option
 @click.option(
-    "--machine", default=socket.gethostname, show_default="the host name", help="Names this machine."
+    "--machine",
+    default=socket.gethostname,
+    show_default="the host name",
+    help="This machine's name in the pool.",
 )
-@click.option("--count", default=1, type=click.IntRange(1, 50_000), help="Worker nodes to run.")
+@click.option("--count", default=1, type=click.IntRange(1, 50_000), help="How many workers to run.")
 @click.option(
-    "--label", "labels", multiple=True, help="Something that jobs may ask for, such as gpu. Repeat it."
+    "--label", "labels", multiple=True, help="A label that jobs may ask for, such as gpu. It may be repeated."
 )
 # Sharing a process saves 9 MiB for each idle node. It is off since one crash then ends many nodes' jobs.
 # Raise it only to fit thousands of nodes on one machine. See journal/operations.md.
-@click.option("--nodes-per-process", default=1, type=click.IntRange(min=1), help="Raise it for scale tests.")
-@click.option("--name", "names", multiple=True, help="Run just these nodes, in this process, instead.")
-@click.option("--tls-ca", type=click.Path(exists=True, dir_okay=False), help="The CA of the cells.")
+@click.option(
+    "--nodes-per-process",
+    default=1,
+    type=click.IntRange(min=1),
+    help="How many workers share one process. Raise it only for tests of scale.",
+)
+@click.option(
+    "--name",
+    "names",
+    multiple=True,
+    help="Run only the workers with these names, in this process, and ignore --count.",
+)
+@click.option(
+    "--tls-ca",
+    type=click.Path(exists=True, dir_okay=False),
+    help="The certificate of the authority that signed the cells' certificates.",
+)
 # `Security.job_user` says what this gains, and when to set it.
 @click.option("--job-user", help="Run jobs as this account, and not as the worker's. Needs root.")
 @click.option("--hide", multiple=True, type=ANY_PATH, help="One more file or folder to hide from jobs.")
@@ -101,7 +128,9 @@ def cell(config_file: Path, name: str, folder: Path) -> None:
 )
 # In a storm of 1,184 jobs on one machine, all restarted in 2.3 s in place of 6.5 to 8.0. It is off since jobs
 # can then read the gate's tokens. Use it only where user namespaces are refused. See journal/one-machine.md.
-@click.option("--no-isolation", is_flag=True, help="Let jobs reach all that their account can.")
+@click.option(
+    "--no-isolation", is_flag=True, help="Run jobs with no sandbox, so they reach all that their account can."
+)
 def worker(
     cells: tuple[str, ...],
     tokens_dir: Path,
@@ -122,8 +151,8 @@ def worker(
     A node runs one shard at a time. The nodes of a machine share one object cache. On SIGTERM each node
     finishes its shard, and then stops. SIGINT stops them at once.
     """
-    from tollgate.runtime.supervisor import supervise
-    from tollgate.worker.link.channel import Door
+    from tollgate.runtime.process import supervise
+    from tollgate.worker.link.channel import Rendezvous
     from tollgate.worker.main import run_switchboard, run_workers
     from tollgate.worker.runner import load_runners
     from tollgate.worker.sandbox.isolation import Isolation
@@ -141,32 +170,39 @@ def worker(
     isolation = Isolation(enabled=not no_isolation, user=job_user, hide=hide, show=show)
     load_runners()
 
-    def host(group: tuple[str, ...], door: Door | None = None) -> None:
+    def host(group: tuple[str, ...], rendezvous: Rendezvous | None = None) -> None:
         drain = asyncio.Event()
         workers = run_workers(
-            urls, tokens_dir, folder, machine, group, tls_ca, isolation, drain, door, labels
+            urls, tokens_dir, folder, machine, group, tls_ca, isolation, drain, rendezvous, labels
         )
         run_role(group[0], workers, on_sigterm=drain.set)
 
-    def link(door: Door) -> None:
+    def link(rendezvous: Rendezvous) -> None:
         # Nodes that are finishing their shards still need it.
-        run_role(machine, run_switchboard(urls, tokens_dir, machine, tls_ca, door), on_sigterm=lambda: None)
+        run_role(
+            machine, run_switchboard(urls, tokens_dir, machine, tls_ca, rendezvous), on_sigterm=lambda: None
+        )
 
     if names:
         host(names)
         return
-    door = Door()
+    rendezvous = Rendezvous()
     children: dict[str, Callable[[], None]] = {
-        nodes[first]: partial(host, nodes[first : first + nodes_per_process], door)
+        nodes[first]: partial(host, nodes[first : first + nodes_per_process], rendezvous)
         for first in range(0, count, nodes_per_process)
     }
-    supervise(children, services={"the link to the cells": partial(link, door)})
+    supervise(children, services={"the link to the cells": partial(link, rendezvous)})
 
 
 @click.command()
 @click.option("--repo", required=True, type=FOLDER, help="The bare repository.")
-@click.option("--listen", required=True, help="Such as http://127.0.0.1:7430.")
-@click.option("--config", "config_file", type=click.Path(path_type=Path), help="For its [security].")
+@click.option("--listen", required=True, help="The URL to listen on, such as http://127.0.0.1:7430.")
+@click.option(
+    "--config",
+    "config_file",
+    type=click.Path(path_type=Path),
+    help="The gate's TOML file, from which it takes [security] and any password.",
+)
 def git(repo: Path, listen: str, config_file: Path | None) -> None:
     """Serve a bare repository over HTTP, as the origin of a trial.
 

@@ -3,6 +3,7 @@
 import asyncio
 import ipaddress
 import logging
+import re
 import shlex
 import subprocess
 import tempfile
@@ -15,15 +16,16 @@ import click
 import tomlkit
 from yarl import URL
 
-from tollgate.base.config import Config, load_config, parse_config, resolve_repo
+from tollgate.base.config import Config
+from tollgate.base.config_file import load_config, parse_config, resolve_repo
 from tollgate.base.errors import TollgateError
+from tollgate.base.gates import DEFAULT_GATE
 from tollgate.base.wording import every_file_notice
 from tollgate.cli.check_jobs import check_local_copy
 from tollgate.cli.options import FOLDER, branch_option, gate_or_all_option, json_option
 from tollgate.cli.output import print_json, print_table, say
 from tollgate.coordinator.signin.provider import Provider
-from tollgate.local.advice import SHARED_LOCKS, advice_on_jobs
-from tollgate.local.preflight import Finding, check_gates
+from tollgate.local.preflight import SHARED_LOCKS, Finding, advice_on_jobs, check_gates
 from tollgate.runtime.net import is_loopback
 from tollgate.runtime.process import log_to_stderr
 from tollgate.runtime.tokens import create_tokens
@@ -36,20 +38,29 @@ OPENSSL_REQUEST = (
 
 
 @click.command()
-@click.option("--dir", "folder", required=True, type=FOLDER, help="Where to write, such as /etc/tollgate.")
+@click.option(
+    "--dir", "folder", required=True, type=FOLDER, help="The folder to write to, such as /etc/tollgate."
+)
 @click.option("--repo", required=True, help="The origin's git URL.")
 @branch_option
 @click.option("--job", required=True, help="The shell command that tests a checkout.")
-@click.option("--shards", default=1, help="Workers that run the job side by side.")
-@click.option("--coordinators", default="127.0.0.1", metavar=HOSTS, help="Where coordinators will run.")
+@click.option("--shards", default=1, help="How many copies of the job a build runs side by side.")
 @click.option(
-    "--cells", default="", metavar=HOSTS, help="Where cells will run. Unset: beside each coordinator."
+    "--coordinators", default="127.0.0.1", metavar=HOSTS, help="The hosts on which coordinators will run."
 )
-@click.option("--stores", default="", metavar=HOSTS, help="Three hosts for etcd. Without them: SQLite.")
+@click.option(
+    "--cells",
+    default="",
+    metavar=HOSTS,
+    help="The hosts on which cells will run.  [default: beside each coordinator]",
+)
+@click.option(
+    "--stores", default="", metavar=HOSTS, help="Three hosts for etcd. Without them, the store is SQLite."
+)
 @click.option(
     "--tls/--plain",
     default=None,
-    help="--plain sends tokens in clear.  [default: TLS, unless all is on loopback]",
+    help="With --plain, tokens cross the network in clear.  [default: TLS, unless all is on loopback]",
 )
 def init(
     folder: Path,
@@ -86,21 +97,22 @@ def init(
         document["repo"]["branch"] = branch
     document["jobs"][0].update(command=job, shards=shards)
     document["security"]["allow_plain"] = remote and not tls
+    text = document.as_string()
     for role, urls in members.items():
-        table = document["cluster"][f"{role}s"]
-        table.update({name: str(url.with_scheme("https" if tls else "http")) for name, url in urls.items()})
-        for name in table.keys() - urls.keys():
-            del table[name]
-    for key in () if tls else ("tls_ca", "tls_cert", "tls_key"):
-        del document["security"][key]
-    parse_config(document.as_string(), "these options")
+        # Tomlkit would put a new key below the comment of the next table.
+        table = {name: str(url.with_scheme("https" if tls else "http")) for name, url in urls.items()}
+        *before, _, after = re.split(rf"(?m)((?:^{role}-\d = .*\n)+)", text)
+        text = "".join(before) + tomlkit.dumps(table) + after
+    if not tls:
+        text = text.replace("\ntls_", "\n# tls_")
+    parse_config(text, "these options")
 
     if tls:
         _make_certificates(folder / "tls", hosts)
     create_tokens(folder / "tokens")
     # The URL of the origin may hold a password.
     path.touch(mode=0o600)
-    path.write_text(document.as_string(), encoding="utf-8")
+    path.write_text(text, encoding="utf-8")
     say(f"Wrote {path}, {folder / 'tokens'}{' and the certificates' if tls else ''}. Start these:")
     print_table(["host", "command"], _start_commands(config := load_config(path), path))
     tell_of_undeclared_jobs([config])
@@ -110,7 +122,9 @@ def init(
 @click.command()
 @click.argument("jobs_file", metavar="[FILE]", required=False, type=click.Path(path_type=Path))
 @click.option("--config", "config_file", type=click.Path(path_type=Path), help="The gate's TOML file.")
-@click.option("--dir", "folder", type=FOLDER, help="With FILE: a gate that `up` started.")
+@click.option(
+    "--dir", "folder", type=FOLDER, help="With FILE, take the limits from this gate, which `up` started."
+)
 @gate_or_all_option
 @json_option
 def check(
@@ -158,13 +172,14 @@ def _report(findings: Sequence[Finding], as_json: bool, gates: Iterable[Config] 
 def tell_of_undeclared_jobs(gates: Iterable[Config]) -> None:
     for gate in gates:
         if gate.undeclared:
-            say(f"Gate {gate.gate}: " * bool(gate.gate) + every_file_notice(gate.undeclared), err=True)
+            whose = "" if gate.gate in ("", DEFAULT_GATE) else f"Gate {gate.gate}: "
+            say(whose + every_file_notice(gate.undeclared), err=True)
 
 
 def _unset_seals(gates: Sequence[Config]) -> list[Finding]:
     """A configuration does not show whether its gate is new."""
     if names := sorted({name for gate in gates for name in gate.silent_on_sealing}):
-        what = "A gate that a release before 0.7.0 has led pauses until these jobs say sealed = true or false"
+        what = "Only a gate that has run a release before 0.7.0 needs sealed = true or false in these jobs"
         return [Finding("upgrade", True, f"{what}: {', '.join(names)}")]
     return []
 

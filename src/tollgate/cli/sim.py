@@ -18,11 +18,20 @@ seed_option = click.option("--seed", default=1, help="The seed of a named worklo
 
 @click.command()
 @click.argument("source", metavar="WORKLOAD")
-@click.option("--policy", type=click.Choice(list(POLICIES)), default=Queue().policy, help="What to build.")
+@click.option(
+    "--policy",
+    type=click.Choice(list(POLICIES)),
+    default=Queue().policy,
+    help="The policy that chooses the builds.",
+)
 @seed_option
 @click.option("--squash", is_flag=True, help="Land squashed commits, so that no pass carries another change.")
 @declared_option
-@click.option("--max-queued", type=click.IntRange(min=1), help="Cap each token that the workload names.")
+@click.option(
+    "--max-queued",
+    type=click.IntRange(min=1),
+    help="Let each token that the workload names have at most this many changes queued.",
+)
 @click.option("--json", "as_json", is_flag=True, help="Print the figures as one JSON object.")
 def sim(
     source: str, policy: str, seed: int, squash: bool, declared: bool, max_queued: int | None, as_json: bool

@@ -7,7 +7,8 @@ from pathlib import Path
 
 import click
 
-from tollgate.base.config import Config, load_config
+from tollgate.base.config import Config
+from tollgate.base.config_file import load_config
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE
 from tollgate.cli.options import FOLDER, config_option, gate_option, json_option
@@ -15,12 +16,11 @@ from tollgate.cli.output import print_json, print_table, progress, say
 from tollgate.runtime.private_paths import declare_role
 from tollgate.runtime.process import run_role
 from tollgate.store import backup as backups
-from tollgate.store.backend import Backend
+from tollgate.store.backend import Backend, rows_of
 from tollgate.store.connect import open_backend
 from tollgate.store.fenced import FencedStore
 from tollgate.store.guard.main import run_store
 from tollgate.store.guard.salvage import salvaged
-from tollgate.store.prefixed import rows_of
 from tollgate.store.status import StoreStatus, read_status
 
 FILE = click.Path(dir_okay=False, path_type=Path)
@@ -29,15 +29,17 @@ FILE = click.Path(dir_okay=False, path_type=Path)
 @click.group(invoke_without_command=True, no_args_is_help=True)
 @click.option("--config", "config_file", type=FILE, help="The gate's TOML file.")
 @click.option("--name", help="This member's name under [cluster.stores] in that file.")
-@click.option("--dir", "folder", type=FOLDER, help="Where it keeps its data.")
-@click.option("--init", is_flag=True, help="Found a new store, if all three have this flag and no data.")
+@click.option("--dir", "folder", type=FOLDER, help="The folder that holds this member's data.")
+@click.option(
+    "--init", is_flag=True, help="Create a new store. All three members need this flag and no data."
+)
 @click.pass_context
 def store(
     context: click.Context, config_file: Path | None, name: str | None, folder: Path | None, init: bool
 ) -> None:
-    """Run one of the three store members: an etcd, under a guard that distrusts its disk.
+    """Run one of the three store members: an etcd, with a guard that keeps it out if its disk is stale.
 
-    etcd is taken from TOLLGATE_ETCD, or else from PATH. The commands below also work on a SQLite store.
+    etcd is taken from TOLLGATE_ETCD, or else from PATH. The subcommands also work on a SQLite store.
     """
     if command := context.invoked_subcommand:
         if config_file or name or folder or init:
@@ -101,7 +103,9 @@ def backup(
 @click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
 @config_option
 @click.option("--replace", is_flag=True, help="Overwrite a store that holds data.")
-@click.option("--take-over", is_flag=True, help="The gate that made the backup is gone: take its branch.")
+@click.option(
+    "--take-over", is_flag=True, help="Take over the branch, because the gate that made the backup is gone."
+)
 @gate_option
 @json_option
 def restore(
@@ -109,9 +113,10 @@ def restore(
 ) -> None:
     """Fill the store from the backup FILE. Stop the coordinators first.
 
-    Among several gates, set `stopped = true` for this one instead. The gate then catches up from the
-    origin, and pauses. It first waits for `tollgate take-over`, unless you give --take-over, or --replace
-    overwrites the store that held the branch.
+    If there are several gates, set `stopped = true` for this one instead.
+
+    When you start the gate again, it waits for `tollgate take-over`, catches up from the origin, and pauses.
+    It does not wait if you give --take-over, or if --replace overwrites the store that held the branch.
     """
     # Not at the top: a member would load all of the coordinator's code.
     from tollgate.coordinator.restore.own_backup import (

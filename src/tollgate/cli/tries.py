@@ -24,7 +24,9 @@ LIVE = ("waiting", "running")
 @click.option(
     "--timeout", type=click.FloatRange(min=0), metavar="SECONDS", help="Stop waiting after this long."
 )
-@click.option("--key", help="The same key always gives the same try.  [default: a new one]")
+@click.option(
+    "--key", help="Makes the command safe to repeat: one key always gives the same try.  [default: a new one]"
+)
 @gate_command
 async def try_(gate: Gate, rev: str, wait: bool, timeout: float | None, key: str | None) -> None:
     """Build the commit REV on today's main, with the real jobs, and report the result. Nothing lands.
@@ -57,7 +59,7 @@ async def try_(gate: Gate, rev: str, wait: bool, timeout: float | None, key: str
 @click.command()
 @click.argument("number", metavar="[ID]", type=click.IntRange(min=1), required=False)
 @click.option("--cancel", is_flag=True, help="Cancel try ID.")
-@click.option("--limit", type=click.IntRange(1, 1000), default=20, help="The most to list.")
+@click.option("--limit", type=click.IntRange(1, 1000), default=20, help="How many tries to list.")
 @gate_command
 async def tries(gate: Gate, number: int | None, cancel: bool, limit: int) -> None:
     """List the latest tries, or show try ID. `tollgate logs --try ID` prints what its jobs did."""

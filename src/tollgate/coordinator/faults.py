@@ -20,6 +20,7 @@ T = TypeVar("T")
 # A fault is shown for this long after it last happened.
 SHOWN_SECONDS = 15.0
 MOST_SHOWN = 5
+NO_LONGER_LEADS = "this coordinator no longer leads: try again"
 
 
 class Fault(Unavailable):

@@ -19,8 +19,8 @@ from tollgate.coordinator.http.server import Api
 from tollgate.coordinator.landing.takeover import REFUSED_KEY
 from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.election import Election
+from tollgate.coordinator.leadership.lease import LeaseHelper
 from tollgate.coordinator.leadership.metrics import Metrics
-from tollgate.coordinator.leadership.overload import LeaseHelper
 from tollgate.coordinator.storage.moved_rows import MovedRows
 from tollgate.forge.registry import git_credentials
 from tollgate.git.merge.merger import Merger
@@ -29,7 +29,7 @@ from tollgate.git.origin.archive_ref import ArchiveRef
 from tollgate.runtime.disk_watch import DiskWatch
 from tollgate.runtime.idleness import Idleness, rest
 from tollgate.runtime.net import client_session, gate_in, serve, serve_locally
-from tollgate.runtime.places import Places
+from tollgate.runtime.start_slots import StartSlots
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import WEBHOOK_SECRET, Tokens
 from tollgate.store.connect import open_store
@@ -54,7 +54,7 @@ async def run_coordinator(
     shared_folder: Path | None = None,
 ) -> None:
     """One of several gates listens on a `socket_file`, behind `installation/front.py`."""
-    await (places := Places(shared_folder)).enter()
+    await (places := StartSlots(shared_folder)).enter()
     # The policy's arrays are small, so more threads would only spin.
     threadpool_limits(1)
     if config.undeclared:

@@ -6,34 +6,37 @@ from itertools import filterfalse
 
 import msgspec
 
-from tollgate.core import apply_jobs, apply_orders, diffs, urgency
 from tollgate.core import records as r
 from tollgate.core.appeals import apply_appeals
-from tollgate.core.limits import MOST_OFF_MAIN
+from tollgate.core.health import apply_health
+from tollgate.core.health.hangs import RecentPasses
+from tollgate.core.landing import endings, urgency
+from tollgate.core.losses import ci_losses
+from tollgate.core.losses import lost_builds as losses
 from tollgate.core.model import (
     HUNG,
+    MOST_OFF_MAIN,
+    NOTHING_OWED,
     Approval,
     Build,
     Candidate,
     Change,
     ChangeState,
-    Confirmed,
+    ConfirmedPush,
     LostShard,
-    Seat,
     ShardResult,
 )
+from tollgate.core.pausing import apply_pauses
 from tollgate.core.quarantine import lists as quarantine
-from tollgate.core.sides.advice import apply_advice
-from tollgate.core.sides.apply_sides import apply_side
+from tollgate.core.selection import apply_jobs, diffs
+from tollgate.core.side_builds.advice import apply_advice
+from tollgate.core.side_builds.apply_side_builds import apply_side
 from tollgate.core.state import BUILD_ID_GAP, State
-from tollgate.core.verdicts import apply_doubt, ci_losses
-from tollgate.core.verdicts import lost_builds as losses
-from tollgate.core.verdicts.hangs import Passes
-from tollgate.core.verdicts.passes_owed import NOTHING_OWED
 
 
 def apply(state: State, record: r.Record) -> None:
-    # They are made at their first use, which must not be in the middle of a transition.
+    """Changes the state by one record. It checks no rule, since the record is already a fact."""
+    # The indexes are made at their first use, which must not be in the middle of a transition.
     _ = state.indexes
     state.index += 1
     # A clock that went back must not hide a stall.
@@ -41,8 +44,8 @@ def apply(state: State, record: r.Record) -> None:
         state.progress_at = record.at
     if record.at < state.stall_from:
         state.stall_from = record.at
-    # The commonest come first.
     match record:
+        # Candidates and builds come first, since their records are by far the commonest.
         case r.Extended():
             _extend(state, record)
         case r.Assembled():
@@ -81,12 +84,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.BuildEnded():
             _end_build(state, record)
         case r.Conflicted():
-            candidate = state.candidates[record.candidate]
-            candidate.broken = "jobs_file" if record.breaks_jobs_file else "conflict"
-            candidate.conflicts = record.paths
-            candidate.rivals, candidate.note = record.rivals, record.note
-            what = "breaks the jobs file" if record.breaks_jobs_file else "does not merge there"
-            _void(state, candidate.children.values(), f"change {candidate.change} {what}")
+            _conflict(state, record)
         case r.Refused():
             candidate = state.candidates[record.candidate]
             candidate.broken, candidate.note = "refused", record.note
@@ -95,6 +93,8 @@ def apply(state: State, record: r.Record) -> None:
             state.awaited_instead = record.change
         case r.Voided():
             _void(state, [record.candidate], record.why)
+
+        # Changes, from their approval to their verdict and its appeal.
         case r.Approved():
             _approve(state, record)
             apply_appeals.approved(state, state.changes[record.approval.id])
@@ -108,13 +108,9 @@ def apply(state: State, record: r.Record) -> None:
             state.keys[record.key] = record.change
         case r.Promoted():
             _promote(state, record)
-            apply_orders.note_order(state)
+            apply_pauses.note_order(state)
         case r.Withdrawn():
-            change = _end_change(state, record.change, "withdrawn", record.at)
-            state.unsaved.add(change.id)
-            change.note, change.withdrawn_by = record.note, record.by
-            apply_appeals.taken_back(state, change)
-            state.waivers.pop(change.commit, None)
+            _withdraw(state, record)
         case r.Explained():
             change = state.changes[record.change]
             change.because_of, change.evidence = record.because_of, record.evidence
@@ -123,20 +119,7 @@ def apply(state: State, record: r.Record) -> None:
             change.finding, change.passed_alone = record.finding, record.passed_alone
             change.searched = record.is_final
         case r.Rejected():
-            change = _end_change(state, record.change, "failed", record.at)
-            state.unsaved.add(change.id)
-            change.build, change.reason = record.build, state.builds[record.build].reason
-            apply_jobs.failed(state, change)
-            change.owed = state.passes_left_by_verdict(state.builds[record.build])
-            change.control, change.note, change.failed_on = record.control, record.note, record.main
-            if record.is_pending:
-                change.confirmation, change.failed_early = "pending", True
-            if change.reason == "timeout":
-                _lengthen_timeout(state, change.commit)
-            verdict = state.builds[record.build]
-            apply_appeals.open_for(
-                state, change, verdict, state.candidates[verdict.candidate].tree, record.at
-            )
+            _fail(state, record)
         case r.Upheld():
             apply_appeals.upheld(state, record)
         case r.Lapsed():
@@ -147,21 +130,10 @@ def apply(state: State, record: r.Record) -> None:
             apply_appeals.called_off(state, record)
         case r.AppealDropped():
             apply_appeals.dropped(state, record)
-        case r.LadderOpened() | r.Witnessed() | r.Proved() | r.LadderClosed() | r.PathsDeclared():
-            pass
         case r.Arrived():
-            # The move of main that would void them may be lost in a crash, and then be undone.
-            tops = state.changes[record.change].candidates
-            _void(state, tops, f"main was moved to {record.merged_as[:12]} from outside")
-            change = state.changes[record.change]
-            # A revert undoes these alone.
-            change.covers = tuple(
-                c for c in change.covers if c == change.commit or state.may_bring(change, c)
-            )
-            _end_change(state, record.change, "merged", record.at)
-            state.unsaved.add(change.id)
-            change.merged_as, change.note, change.build = record.merged_as, record.note, record.build
-            _meet_needs(state, {change.id})
+            _arrive(state, record)
+
+        # Main, and its jobs.
         case r.LandingIntended():
             state.landing = record.landing
         case r.Landed():
@@ -170,17 +142,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.LandingCancelled():
             state.landing = None
         case r.MainMoved():
-            from_outside = state.main and record.commit != state.recovered_landing
-            state.outside_push = (record.commit, record.at) if from_outside else None
-            apply_orders.end_pause_over(state, r.MAIN)
-            why = f"main was moved to {record.commit[:12]} from outside"
-            with _keeping_failures(state):
-                _new_root(state, record.root, record.commit, record.tree, why)
-            state.recovered_landing = None
-            for id, covers in record.covers.items():
-                _uncover(state, change := state.changes[id])
-                change.covers = covers
-                _cover(state, change)
+            _move_main(state, record)
         case r.Reached():
             _reach(state, set(record.commits))
         case r.Configured():
@@ -193,11 +155,9 @@ def apply(state: State, record: r.Record) -> None:
         case r.JobsForgotten():
             apply_jobs.forgotten(state, record)
         case r.Waived():
-            apply_jobs.waived(state, record)
-            if (waived := state.changes.get(record.change)) and waived.state == "queued":
-                edits = [id for id in waived.candidates if id in state.candidates]
-                edits = [id for id in edits if state.candidates[id].replaces == record.waiver.jobs]
-                _void(state, edits, f"main's jobs were waived for change {waived.id}")
+            _waive(state, record)
+
+        # Terms and restores.
         case r.Elected():
             if record.jobs_say_sealed:
                 state.awaits_sealing_choice = False
@@ -206,11 +166,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.Recovered():
             _recover(state, record)
         case r.CaughtUp():
-            state.lost_ids.append((state.known_below or state.next_change, state.next_change))
-            state.known_below, state.recovered_landing = None, record.landed
-            state.untraced = set(record.untraced)
-            state.trend.caught_up(record.at, len(state.queue))
-            apply_orders.note_order(state)
+            _end_restore(state, record)
         case r.EndingsSaved():
             state.unsaved.difference_update(record.changes)
             state.newest_endings = record.newest
@@ -218,35 +174,44 @@ def apply(state: State, record: r.Record) -> None:
         case r.Restored():
             _skip_ids(state, record)
             _void(state, apply_jobs.restored(state), "a restore has ended its waiver")
+
+        # Pauses, and an admin's other orders.
         case r.Paused():
-            apply_orders.pause(state, record)
+            apply_pauses.pause(state, record)
         case r.PausePlanned():
-            apply_orders.plan_pause(state, record)
+            apply_pauses.plan_pause(state, record)
         case r.PauseCancelled():
-            apply_orders.unplan_pause(state, record.id)
-            apply_orders.note_order(state)
+            apply_pauses.unplan_pause(state, record.id)
+            apply_pauses.note_order(state)
         case r.Resumed():
-            apply_orders.resume(state, record)
+            apply_pauses.resume(state, record)
         case r.PoolLost():
-            apply_orders.end_pause_over(state, record.change)
+            apply_pauses.end_pause_over(state, record.change)
             state.resumed_index, state.pool_lost_over = state.index, record.change
         case r.PauseChanged():
-            apply_orders.pause_changed(state, record)
+            apply_pauses.pause_changed(state, record)
         case r.Drained():
-            (state.drained.add if record.drained else state.drained.discard)(record.machine)
-            apply_orders.note_order(state)
+            if record.drained:
+                state.drained.add(record.machine)
+            else:
+                state.drained.discard(record.machine)
+            apply_pauses.note_order(state)
         case r.Quarantined() | r.Unquarantined():
             quarantine.edit(state, record)
         case r.TestsWithheld():
             state.builds[record.build].withheld = record.withheld
         case r.ForcedOff():
-            apply_orders.forced_off(state, record)
+            apply_pauses.forced_off(state, record)
         case r.MergesLost():
             state.off_main = dict(sorted((state.off_main | record.changes).items())[-MOST_OFF_MAIN:])
             state.off_main_at = record.at
         case r.MergesBack():
             for id in record.changes:
                 state.off_main.pop(id, None)
+
+        # The rest decide nothing.
+        case r.LadderOpened() | r.Witnessed() | r.Proved() | r.LadderClosed() | r.PathsDeclared():
+            pass
         case r.Learned():
             state.memories[record.policy] = record.memory
         case r.Archived():
@@ -273,14 +238,17 @@ def _approve(state: State, record: r.Approved) -> None:
 
 
 def _inherit(state: State, change: Change) -> None:
-    """Admission has looked for the last approval of its commit too, but that may have ended since."""
+    """Gives the change the passes that its commit's last approval owed.
+
+    Admission has looked for that approval too, but it may have ended since.
+    """
     if earlier := state.indexes.ended.get(change.commit):
         handed_on = state.changes[max(earlier)].handed_on
         change.inherited = max(handed_on, change.inherited, key=lambda each: each.passes)
 
 
 def _queue_length(state: State) -> int | None:
-    """While a restore replays the past, the queue is not that of those days."""
+    """The length to chart. There is none while a restore replays the past, since the queue differed."""
     return len(state.queue) if state.known_below is None else None
 
 
@@ -309,13 +277,12 @@ def _cover(state: State, change: Change) -> None:
 
 
 def _uncover(state: State, change: Change) -> None:
-    """Once a commit has merged, no approval from before brings it back."""
+    """Takes it off the holders of its commits. No earlier approval brings back one that has merged."""
     for commit in change.covers:
         if change.id in (holders := state.holders.get(commit, [])):
             holders.remove(change.id)
         if not holders or change.state == "merged":
-            for id in state.holders.pop(commit, ()):
-                state.changes[id].times_reached += 1
+            state.holders.pop(commit, None)
 
 
 def _reach(state: State, commits: set[str]) -> None:
@@ -324,7 +291,6 @@ def _reach(state: State, commits: set[str]) -> None:
     for change in map(state.changes.__getitem__, state.queue):
         if not commits.isdisjoint(change.covers):
             change.covers = tuple(commit for commit in change.covers if commit not in commits)
-            change.times_reached += 1
 
 
 def _promote(state: State, record: r.Promoted) -> None:
@@ -359,17 +325,35 @@ def _follow(state: State, changes: Sequence[int], why: str) -> Candidate | None:
     return candidate
 
 
+def _conflict(state: State, record: r.Conflicted) -> None:
+    candidate = state.candidates[record.candidate]
+    candidate.broken = "jobs_file" if record.breaks_jobs_file else "conflict"
+    candidate.conflicts = record.paths
+    candidate.rivals, candidate.note = record.rivals, record.note
+    what = "breaks the jobs file" if record.breaks_jobs_file else "does not merge there"
+    _void(state, candidate.children.values(), f"change {candidate.change} {what}")
+
+
+def _waive(state: State, record: r.Waived) -> None:
+    apply_jobs.waived(state, record)
+    if (waived := state.changes.get(record.change)) and waived.state == "queued":
+        edits = [id for id in waived.candidates if id in state.candidates]
+        edits = [id for id in edits if state.candidates[id].replaces == record.waiver.jobs]
+        _void(state, edits, f"main's jobs were waived for change {waived.id}")
+
+
 def _void(state: State, tops: Iterable[int], why: str) -> None:
+    """Marks these candidates, and all on top of them, as unable to land or fail anything."""
     for top in tops:
         if top in state.candidates:
             for candidate in state.subtree(state.candidates[top]):
                 candidate.void = why
                 if candidate.builds:
-                    _upset_builds(state, candidate)
+                    _review_builds(state, candidate)
 
 
-def _upset_builds(state: State, candidate: Candidate) -> None:
-    state.indexes.upset_builds |= state.live_builds.intersection(candidate.builds)
+def _review_builds(state: State, candidate: Candidate) -> None:
+    state.indexes.builds_to_review |= state.live_builds.intersection(candidate.builds)
 
 
 def _set_tree(state: State, candidate: Candidate, tree: str | None) -> None:
@@ -378,39 +362,68 @@ def _set_tree(state: State, candidate: Candidate, tree: str | None) -> None:
     candidate.tree = tree
 
 
+def _fail(state: State, record: r.Rejected) -> None:
+    change, deciding = _end_change(state, record.change, "failed", record.at), state.builds[record.build]
+    state.unsaved.add(change.id)
+    endings.mark_failed(state, change, record, record.main)
+    apply_jobs.failed(state, change)
+    if change.reason == "timeout":
+        _lengthen_timeout(state, change.commit)
+    apply_appeals.open_for(state, change, deciding, state.candidates[deciding.candidate].tree, record.at)
+
+
+def _withdraw(state: State, record: r.Withdrawn) -> None:
+    change = _end_change(state, record.change, "withdrawn", record.at)
+    state.unsaved.add(change.id)
+    change.note, change.withdrawn_by = record.note, record.by
+    apply_appeals.taken_back(state, change)
+    state.waivers.pop(change.commit, None)
+
+
+def _arrive(state: State, record: r.Arrived) -> None:
+    # The move of main would void its candidates too, but a crash may lose that record.
+    tops = state.changes[record.change].candidates
+    _void(state, tops, f"main was moved to {record.merged_as[:12]} from outside")
+    change = state.changes[record.change]
+    # A revert of the change must undo only the commits that it brought itself.
+    change.covers = tuple(c for c in change.covers if c == change.commit or state.may_bring(change, c))
+    _end_change(state, record.change, "merged", record.at)
+    state.unsaved.add(change.id)
+    change.merged_as, change.note, change.build = record.merged_as, record.note, record.build
+    _meet_needs(state, {change.id})
+
+
 def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change:
+    """Takes a change off the queue, in whichever way it has ended."""
     change = state.changes[id]
     if state.queue[0] == id:
         state.progress_at = at
     del state.queue[state.position(change)]
-    change.state, change.ended_at, change.next_change = ending, at, state.next_change
+    endings.mark_ended(state, change, ending, at)
     state.indexes.add_ended(change)
     state.indexes.remove_names(change)
     state.indexes.count_member(change, -1)
     if ending == "withdrawn":
         left = state.passes_left_by(_on_sound_prefixes(state, change))
         change.owed = max(left, *change.owed_by_tree.values(), NOTHING_OWED, key=lambda each: each.passes)
-    if ending in ("failed", "withdrawn"):
-        change.landed_meanwhile = tuple(each for each in change.covers if not state.may_bring(change, each))
     _uncover(state, change)
     _forget_needs(state, change)
-    if ending != "failed":
-        change.because_of, change.evidence, change.no_return = (), (), ""
     state.trend.add_ending(change, at, _queue_length(state))
     if ending != "merged":
         _void(state, change.candidates, f"change {id} {'failed' if ending == 'failed' else 'was withdrawn'}")
-    apply_orders.end_pause_over(state, id)
+    apply_pauses.end_pause_over(state, id)
     state.untraced.discard(id)
-    if state.confirmed and state.confirmed.last_change == id:
-        state.confirmed = None
-    apply_doubt.change_left(state, id)
+    if state.confirmed_push and state.confirmed_push.last_change == id:
+        state.confirmed_push = None
+    apply_health.change_left(state, id)
     # While a restore catches up, its own orders must not seem newer than the origin's.
     if change.urgent and urgency.drop_needless(state) and state.known_below is None:
-        apply_orders.note_order(state)
+        apply_pauses.note_order(state)
     return change
 
 
 def _on_sound_prefixes(state: State, change: Change) -> Iterator[Candidate]:
+    """The change's candidates whose failures nothing ahead of it can explain."""
     for candidate in filter(None, map(state.candidates.get, change.candidates)):
         ahead = state.candidates.get(candidate.parent or 0)
         if ahead and not candidate.probe and (ahead.landed or ahead is state.root or state.passed(ahead)):
@@ -419,7 +432,7 @@ def _on_sound_prefixes(state: State, change: Change) -> Iterator[Candidate]:
 
 @contextmanager
 def _keeping_failures(state: State) -> Iterator[None]:
-    """A change whose tree is voided meanwhile still owes passes, if nothing ahead explains its failures."""
+    """Wraps what may void the front's tree. Its change still owes passes for the failures there."""
     front = _first_unpassed(state)
     left = state.passes_left_by([front]) if front else NOTHING_OWED
     yield
@@ -436,6 +449,7 @@ def _first_unpassed(state: State) -> Candidate | None:
 
 
 def _skip_ids(state: State, record: r.Restored) -> None:
+    """Begins a restore. No id that the lost records may have used is given out again."""
     was_in_doubt = state.stale_refs and state.known_below is not None
     state.known_below = state.known_below or state.next_change
     state.newest_endings, state.last_endings, state.took_over = "", "", record.took_over
@@ -453,7 +467,16 @@ def _skip_ids(state: State, record: r.Restored) -> None:
         state.next_build = record.next_build
 
 
+def _end_restore(state: State, record: r.CaughtUp) -> None:
+    state.lost_ids.append((state.known_below or state.next_change, state.next_change))
+    state.known_below, state.recovered_landing = None, record.landed
+    state.untraced = set(record.untraced)
+    state.trend.caught_up(record.at, len(state.queue))
+    apply_pauses.note_order(state)
+
+
 def _recover(state: State, record: r.Recovered) -> None:
+    """Ends a change as the origin says that it ended, in records that a restore has lost."""
     told = record.ending.change
     if told.id not in state.changes:
         _approve(state, r.Approved(told.approved_at, Approval(id=told.id, commit=told.commit, key=told.key)))
@@ -474,7 +497,7 @@ def _recover(state: State, record: r.Recovered) -> None:
 
 
 def _recover_build(state: State, build: Build, record: r.Recovered) -> None:
-    """The old copy knew the deciding build, and perhaps not its end."""
+    """The backup knew the deciding build, but perhaps not how that ended."""
     state.live_builds.discard(build.id)
     if told := record.ending.build:
         if not build.ended_index or (build.state, build.ended_at) != (told.state, told.ended_at):
@@ -495,6 +518,7 @@ def _meet_needs(state: State, merged: set[int]) -> None:
 
 
 def _land(state: State, record: r.Landed) -> None:
+    """Moves the root down the tree, one step at a time, and ends the changes that it passes."""
     assert state.landing is not None
     for step, commit in zip(state.landing.steps, record.commits, strict=True):
         old_root = state.root
@@ -504,27 +528,44 @@ def _land(state: State, record: r.Landed) -> None:
             if not passed.landed:
                 state.loss_rate.learn(state.builds_of(passed), record.at, state.thresholds.recent_runs)
             passed.landed = True
-            _upset_builds(state, passed)
+            _review_builds(state, passed)
             if passed is not new_root:
                 passed.void = "it has landed"
-                apply_doubt.tree_passed(state, passed, state.builds[step.build])
-        apply_doubt.note_tested(state, state.builds[step.build])
-        apply_doubt.main_replaced(state, sound_from=state.builds[step.build].started_index)
+                apply_health.tree_passed(state, passed, state.builds[step.build])
+        apply_health.note_tested(state, state.builds[step.build])
+        apply_health.main_replaced(state, sound_from=state.builds[step.build].started_index)
         state.root_id, state.main, state.main_passed = new_root.id, commit, True
         for id in step.changes:
-            change = _end_change(state, id, "merged", record.at)
-            change.merged_as, change.build, change.note = commit, step.build, step.note_for(id)
-            if not new_root.is_waived:
-                change.waiver = None
+            endings.mark_merged(state, _end_change(state, id, "merged", record.at), step, commit)
         apply_jobs.main_has(state, state.jobs_of(new_root))
     _meet_needs(state, {id for step in state.landing.steps for id in step.changes})
     if sequels := state.landing.sequels:
-        state.confirmed = Confirmed(record.landing, sequels, record.later_commits, state.landing.changes[-1])
+        state.confirmed_push = ConfirmedPush(
+            record.landing, sequels, record.later_commits, state.landing.changes[-1]
+        )
     state.landing = None
 
 
+def _move_main(state: State, record: r.MainMoved) -> None:
+    from_outside = state.main and record.commit != state.recovered_landing
+    state.outside_push = (record.commit, record.at) if from_outside else None
+    apply_pauses.end_pause_over(state, r.MAIN)
+    why = f"main was moved to {record.commit[:12]} from outside"
+    with _keeping_failures(state):
+        _new_root(state, record.root, record.commit, record.tree, why)
+    if state.recovered_landing:
+        diffs.lose_bases(state)
+    state.recovered_landing = None
+    # Only records from before format 4 have these.
+    for id, covers in record.covers.items():
+        _uncover(state, change := state.changes[id])
+        change.covers = covers
+        _cover(state, change)
+
+
 def _new_root(state: State, id: int, main: str, tree: str | None, why: str) -> None:
-    apply_doubt.main_replaced(state, sound_from=state.index)
+    """Starts a new tree of candidates, and voids the whole of the old one."""
+    apply_health.main_replaced(state, sound_from=state.index)
     diffs.forget_bases(state)
     _void(state, [state.root_id], why)
     state.main = main
@@ -557,7 +598,7 @@ def _extend(state: State, record: r.Extended) -> None:
 
 def _plan(state: State, record: r.Planned) -> None:
     candidate = state.candidates[record.candidate]
-    # A build lists its changes by the trunk, so its base is no deeper than that reaches.
+    # A build lists its changes by the landed candidates, so its base can't be older than the oldest of those.
     landed = state.lineage(state.root, state.root.depth - record.landed_since)
     build = Build(
         id=record.build,
@@ -617,19 +658,17 @@ def _end_shard(state: State, build: Build, result: ShardResult) -> None:
         # A job that tests only what changed has nothing to do on main.
         is_usual = build.kind != "main" and not build.is_short and build.job == state.job
         if result.silence is not None and is_usual:
-            passes = state.passes.setdefault(result.shard, Passes())
+            passes = state.recent_passes.setdefault(result.shard, RecentPasses())
             passes.add(result.seconds, result.silence, state.thresholds)
-        if not state.thresholds.whole_results:
-            _prove_machines(state, build, [build.seat(result.shard)])
 
 
-def _prove_machines(state: State, passed: Build, seats: Iterable[Seat]) -> None:
-    for machine in state.proven_at.keys() & {seat.machine for seat in seats}:
+def _prove_machines(state: State, passed: Build) -> None:
+    for machine in state.proven_at.keys() & {seat.machine for seat in passed.seats}:
         state.proven_at[machine] = max(state.proven_at[machine], passed.started_index)
 
 
 def _note_sign(state: State, build: Build, cause: str) -> None:
-    state.indexes.troubled.add(build.change)
+    state.indexes.with_failures.add(build.change)
     apply_jobs.note_trouble(state, build)
     if cause == HUNG:
         build.silent_index = build.silent_index or state.index
@@ -650,7 +689,7 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     build.ended_at, build.ended_index, build.lost_machine = record.at, state.index, record.lost_machine
     build.ended_in = state.epoch
     state.live_builds.discard(build.id)
-    state.indexes.upset_builds.discard(build.id)
+    state.indexes.builds_to_review.discard(build.id)
     if build.is_of_appeal or build.is_kept:
         # It says nothing of main, of a machine or of the rate of flakes, since its tree is held to be broken.
         build.aborted_on, build.by_error = record.aborted_on, record.by_error
@@ -667,26 +706,34 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     if build.ci and build.state == "passed":
         ci_losses.note_pass(state, build)
     state.trend.add_build(build, record.at, state.thresholds)
-    is_whole_pass = build.state == "passed" and not (build.only or build.focus)
-    if is_whole_pass:
-        _prove_machines(state, build, build.seats)
-    if is_whole_pass and (build.kind == "chain" or not build.is_of_ladder):
+    if not build.is_of_ladder:
+        _learn_from(state, build)
+
+
+def _learn_from(state: State, build: Build) -> None:
+    """Notes what an ended build shows of its machines, of flakes, of outages and of main."""
+    if build.state == "passed" and not (build.only or build.focus):
+        _prove_machines(state, build)
         _note_good_tree(state, state.candidates[build.candidate], build)
     if build.reason == "tests":
-        apply_doubt.build_failed(state, build)
-    if build.kind == "main" and build.candidate == state.root_id and not build.is_of_ladder:
-        apply_doubt.main_tested(state, build)
+        apply_health.build_failed(state, build)
+    if build.kind == "main" and build.candidate == state.root_id:
+        apply_health.main_tested(state, build)
 
 
 def _note_good_tree(state: State, candidate: Candidate, passed: Build) -> None:
-    """A lucky pass shows nothing. Nor may one pass make a known flake of the failure that outvotes it."""
+    """Learns from a pass that the tree's failures were flakes, or an outage's.
+
+    A lucky pass shows nothing. Nor may one pass make a known flake of the failure that it must make up for.
+    """
     if passed.kind == "main" or not state.may_pass_by_luck(candidate):
-        apply_doubt.note_good_run(state, None)
-        shows_flakes = passed.kind != "chain" or not state.is_outvoted(candidate)
-        apply_doubt.tree_passed(state, candidate, passed, shows_flakes=shows_flakes)
+        apply_health.note_good_run(state, None)
+        shows_flakes = passed.kind != "chain" or not state.lacks_passes(candidate)
+        apply_health.tree_passed(state, candidate, passed, shows_flakes=shows_flakes)
 
 
 def _evict(state: State, record: r.Archived) -> None:
+    """Drops what the archive has taken, and the candidates that only those builds needed."""
     indexes, tips, appealed = state.indexes, [], set[int]()
     for build in map(state.builds.pop, record.builds):
         indexes.remove(build, state.candidates[build.candidate].tree)
@@ -717,7 +764,7 @@ def _evict(state: State, record: r.Archived) -> None:
 
 
 def _trim_trunk(state: State) -> None:
-    """Cuts it above the oldest base."""
+    """Drops the landed candidates that are older than the base of any build."""
     first, oldest_base = state.root, min(state.indexes.bases, default=state.root.depth)
     while first.depth > oldest_base and first.parent is not None:
         first = state.candidates[first.parent]
@@ -736,7 +783,7 @@ def _prune(state: State, candidate: Candidate | None) -> None:
 
 
 def _detach(state: State, candidate: Candidate) -> Candidate | None:
-    """Returns the parent that it had."""
+    """Cuts it from its parent, which it returns."""
     if parent := state.candidates.get(candidate.parent or 0):
         parent.branches -= 1
         if parent.children.get(candidate.change or 0) == candidate.id:

@@ -8,11 +8,11 @@ from msgspec.structs import replace
 CheckState = Literal["expected", "running", "passed", "failed", "error"]
 # The gate sees none of the CI's machines, so all its builds are on this one.
 CI_MACHINE = "the CI"
-# Said of a running check that only waits for its turn, and may never get one.
+# This is said of a running check that only waits for its turn, and may never get one.
 NOT_STARTED = "not started"
-# Said of an error that kept the tree from the CI.
+# These are said of an error that kept the tree from the CI.
 REFUSED, DEFECTIVE = "the host refused the tree", "no clone could check the tree out"
-# Begins what is said of a result that the gate can't confirm, as when a report or a webhook was lost.
+# This begins what is said of a result that the gate can't confirm, as when a report was lost.
 UNCONFIRMED = "unconfirmed: "
 # A filter, a newer run or a person leaves a check so, whatever the tree holds.
 _NOT_RUN = (NOT_STARTED, "skipped", "neutral", "cancelled", "stale", "action_required", "rerun")
@@ -22,9 +22,9 @@ class Check(Struct, frozen=True, gc=False):
     name: str
     state: CheckState = "expected"
     url: str = ""
-    # The CI's own word for an error, such as "skipped".
+    # This is the CI's own word for an error, such as "skipped".
     said: str = ""
-    # What the CI calls this run of it, if it says.
+    # The CI may give each run of a check a name of its own.
     run: str = ""
     # A reading of the forge showed this pass, beyond doubt.
     is_verified: bool = False
@@ -37,9 +37,9 @@ class Check(Struct, frozen=True, gc=False):
 class CiRun(Struct, frozen=True, gc=False, omit_defaults=True):
     commit: str
     branch: str
-    # One for each check that the configuration names.
+    # There is one for each check that the configuration names.
     checks: tuple[Check, ...]
-    # The run of a control that passed under a control's name, if this one repeats it under a change's.
+    # A control that passed under a control's name is repeated under a change's. It keeps its first run here.
     earlier: "CiRun | None" = None
 
     @property
@@ -58,7 +58,7 @@ class CiRun(Struct, frozen=True, gc=False, omit_defaults=True):
 
     @property
     def has_hung(self) -> bool:
-        """Of one that was lost."""
+        """Whether a run that was lost ran out of time, with no error."""
         return self.was_tried and not self.having("error")
 
     @property

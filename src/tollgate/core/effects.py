@@ -13,13 +13,13 @@ class Assemble(Struct, frozen=True):
     candidate: int
 
 
-class Aside(Struct, frozen=True):
+class SideBuildRun(Struct, frozen=True):
     """What is particular to the run of a side build. Its shards are numbered through these jobs."""
 
     jobs: tuple[Job, ...]
-    # Nobody has reviewed its code.
+    # Nobody has reviewed the code of a try.
     is_try: bool
-    # The variables that any of main's jobs calls secret, whether or not that job runs here.
+    # Some job of main's calls these variables secret, whether or not that job runs here.
     secrets: tuple[str, ...] = ()
 
 
@@ -43,29 +43,29 @@ class Dispatch(Struct, frozen=True):
     shards: int
     attempt: int
     priority: int
-    # Machines on which an earlier try failed or was lost.
+    # An earlier try failed or was lost on these machines.
     avoid: tuple[str, ...] = ()
-    # The numbers of those shards, if the build leaves some out.
+    # If the build leaves some shards out, it runs those with these numbers.
     only: tuple[int, ...] = ()
-    # How many times the learnt limit for hangs it gets.
+    # It gets so many times the learnt limit for hangs.
     patience: int = 1
-    # Machines that should share its shards, if they are free.
+    # These machines should share its shards, if they are free.
     prefer: tuple[str, ...] = ()
     # It is a scout, so it decides nothing.
     is_hint: bool = False
-    # The shard that failed the last try, which should not run on a machine to `avoid`.
+    # This shard failed the last try, so it should not run on a machine to `avoid`.
     failed_shard: int | None = None
     focus: Focus | None = None
     # Machines keep going down under its tree, so it must share none with another gate.
     may_be_deadly: bool = False
-    # As `Build.may_select`.
+    # Its job may choose tests by its diff, whatever that job declares. See `Build.may_select`.
     may_select: bool = False
-    # Set if they come from a jobs file.
+    # The jobs are given only if they come from a jobs file.
     jobs: JobSet | None = None
-    aside: Aside | None = None
-    # The tests that its job may excuse. The leader fills this in, since only git knows what the tree edits.
+    side_build: SideBuildRun | None = None
+    # Its job may excuse these tests. The leader fills them in, since only git knows what the tree edits.
     quarantined: tuple[str, ...] = ()
-    # The named files of those that have any, by which pytest's plugin tells a test from its namesakes.
+    # Pytest's plugin tells such a test from its namesakes by these files, if the admin has named any.
     quarantined_files: tuple[tuple[str, tuple[str, ...]], ...] = ()
 
 
@@ -99,7 +99,7 @@ class AskForge(Struct, frozen=True):
 
 
 class PrepareSide(Struct, frozen=True):
-    """Merge this side build's commit into main. Answer through `Gate.sides`."""
+    """Merge this side build's commit into main. Answer through `Gate.side_builds`."""
 
     side: int
 

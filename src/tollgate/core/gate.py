@@ -15,20 +15,26 @@ from msgspec.structs import replace
 from tollgate.base.config import Config
 from tollgate.base.jobs_file import BadJobsFile, Found
 from tollgate.base.wording import FORCED_OFF
-from tollgate.core import diffs, giving_way, rules, scopes, stalls, timed_pauses, urgency
 from tollgate.core import records as r
+from tollgate.core import rules
 from tollgate.core.appeals.rebuilds import Rebuilds
 from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.effects import Effect, Release
-from tollgate.core.fallback import Fallback, StandIn
-from tollgate.core.job_edits import JobEdits
-from tollgate.core.job_sets import NO_JOBS
-from tollgate.core.landings import finish_records, record_push, to_land_apart
+from tollgate.core.explain.partner_search import PartnerSearch, is_about_a_probe
+from tollgate.core.health import main_watch
+from tollgate.core.health.hangs import UNLEARNT, HangLimit, widest
+from tollgate.core.health.outage_watch import OutageWatch
+from tollgate.core.landing import urgency
+from tollgate.core.landing.landings import finish_records, record_push, to_land_apart
+from tollgate.core.landing.refusals import HostTrial
 from tollgate.core.ledger import Ledger
-from tollgate.core.limits import MOST_KEYS
+from tollgate.core.losses import ci_losses, lost_builds
+from tollgate.core.losses import lost_builds as losses
+from tollgate.core.losses.outside_losses import OutsideLosses
 from tollgate.core.model import (
     FIRST,
     MAX_SYMPTOMS,
+    MOST_KEYS,
     Build,
     Candidate,
     Ending,
@@ -42,44 +48,54 @@ from tollgate.core.model import (
     Symptom,
 )
 from tollgate.core.outcomes import Lost, ShardOutcome
-from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
+from tollgate.core.pausing.pauses import MAIN_MAY_HAVE_MOVED, Pauses, follow_clock
 from tollgate.core.planner import Planner
 from tollgate.core.policy import HearsExcuses, Idle, MakePolicy, Policy
+from tollgate.core.progress import giving_way, stalls
+from tollgate.core.progress.fallback import Fallback, StandIn
+from tollgate.core.progress.scarce_labels import ScarceLabels
+from tollgate.core.proof import controls
 from tollgate.core.quarantine import orders as quarantine_orders
 from tollgate.core.quarantine.model import Withheld
-from tollgate.core.refusals import HostTrial
 from tollgate.core.requests import Requests
-from tollgate.core.scarce_labels import ScarceLabels
-from tollgate.core.sides.advice import is_advised
-from tollgate.core.sides.advisor import Advisor
-from tollgate.core.sides.sides import Sides
+from tollgate.core.selection import diffs, scopes
+from tollgate.core.selection.job_edits import JobEdits
+from tollgate.core.selection.job_sets import NO_JOBS
+from tollgate.core.side_builds.advice import is_advised
+from tollgate.core.side_builds.lifecycle import Advisor, SideBuilds
 from tollgate.core.state import State
 from tollgate.core.thresholds import THRESHOLDS
-from tollgate.core.verdicts import ci_losses, controls, lost_shards, main_health
-from tollgate.core.verdicts import lost_builds as losses
-from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit, widest
-from tollgate.core.verdicts.outage_watch import OutageWatch
-from tollgate.core.verdicts.outside_losses import OutsideLosses
-from tollgate.core.verdicts.partner_search import PartnerSearch, is_about_a_probe
 
 RECORDS_BETWEEN_MEMORIES = 500
 REACHED_AT_ONCE = 5000
-# The last builds of main stay at hand, to say why it is red.
+# So many of main's last builds stay out of the archive, to say why it is red.
 RED_EVIDENCE = 4
+# A batch for the archive takes the builds of so many changes with appeals, for each other change.
 APPEALED_PER_CHANGE = 10
-# After these the policy is made anew.
-_UPHEAVALS = {r.MainMoved, r.Configured, r.Promoted, r.Voided, r.Refused, r.Restored, r.Recovered, r.Arrived}
-_UPHEAVALS.add(r.Waived)
+# After a record of one of these types, the policy is made anew.
+_RENEW_THE_POLICY = {
+    r.MainMoved,
+    r.Configured,
+    r.Promoted,
+    r.Voided,
+    r.Refused,
+    r.Restored,
+    r.Recovered,
+    r.Arrived,
+}
+_RENEW_THE_POLICY.add(r.Waived)
 
 
 class Ready(Struct):
+    """What a step gives. Store the records before carrying out any effect."""
+
     records: list[r.Record]
     effects: list[Effect]
-    # When to call `step` again even if nothing happens. It may be now.
+    # Call `step` again at this time even if nothing happens. It may be now.
     wake_at: float | None
-    # What the policy raised, for the log. It has been made anew.
+    # The policy raised this, and has been made anew. It is for the log.
     policy_error: Exception | None = None
-    # Why the plain policy has just taken over, for the log.
+    # This says why the plain policy has just taken over. It is for the log too.
     fallback: str | None = None
 
 
@@ -119,7 +135,7 @@ class Gate:
         self._job_edits = JobEdits(config, self._ledger, self.pauses, self.planner)
         self._followed_jobs = self.job_sets.main
         self.pauses.follow_jobs(self._followed_jobs)
-        # By digest, what the pool lacks for jobs that are not main's.
+        # It says by digest what the pool lacks for jobs that are not main's.
         self._shortages: Mapping[str, str] = {}
         self._outside_losses = OutsideLosses(self._ledger, self.planner.controls, self.pauses)
         self._outage_watch = OutageWatch(self._ledger, self.planner)
@@ -133,15 +149,15 @@ class Gate:
         self._adopt_builds()
         self._partners = PartnerSearch(self._ledger, self.planner)
         self._rebuilds = Rebuilds(config, self._ledger)
-        self.sides = Sides(config, self._ledger)
-        self._advisor = Advisor(state, self.sides)
+        self.side_builds = SideBuilds(config, self._ledger)
+        self._advisor = Advisor(state, self.side_builds)
         # The real one is made at the first step, where it may raise.
         self.policy: Policy = Idle(self._followed_jobs, state, state.memories.get(config.queue.policy, {}))
         self._is_searching = False
         self._unobserved: list[r.Record] = []
         self._noted = 0
         self._remembered = (state.index, self.policy.window)
-        # The changes that ended in this term without merging. The archive may have taken them since.
+        # These changes ended in this term without merging. The archive may have taken them since.
         self._dropped: set[int] = set()
         self._policy_error: Exception | None = None
         self._urgency_may_have_lapsed = True
@@ -149,7 +165,7 @@ class Gate:
         self._content_outage: str | None = None
         self._front_trouble: tuple[int, str] | None = None
         self._archived: r.Archived | None = None
-        # The changes that were explained since the last batch was chosen for the archive.
+        # These changes were explained since the last batch was chosen for the archive.
         self._explained: set[int] = set()
 
     def _at(self, now: float) -> Ledger:
@@ -157,7 +173,10 @@ class Gate:
         return self._ledger
 
     def _is_configured(self) -> bool:
-        """A job whose text is the same may still get another diff, and its earlier builds are then void."""
+        """Whether the record already has this leader's jobs and merge method.
+
+        A job whose text is the same may still get another diff, and its earlier builds are then void.
+        """
         state, config = self.state, self._config
         if config.repo.jobs_file:
             return (state.job_rules, state.merge_method) == (self._job_digest, config.repo.merge_method)
@@ -166,6 +185,7 @@ class Gate:
         return on_record == wanted and not state.job_rules
 
     def _adopt_builds(self) -> None:
+        """Goes on with the last leader's builds where that is safe, and cancels the others."""
         state, ledger = self.state, self._ledger
         configured = self._is_configured()
         for build in state.live():
@@ -175,7 +195,7 @@ class Gate:
                 ledger.cancel(build, "this release proves a failure by whole builds alone")
             elif build.state == "running":
                 # The last leader may have stored a result, and not what follows from it.
-                self._settle(build)
+                self._end_if_decided(build)
             elif build.kind == "scout":
                 ledger.cancel(build, "the leader changed before it started")
             elif broken := state.candidates[build.candidate].broken:
@@ -208,7 +228,7 @@ class Gate:
         """
         state, ledger = self.state, self._at(now)
         if state.landing is not None:
-            # The intent came while main was being read. The push's own lease will tell.
+            # The intent came while main was being read. If main has moved, the origin will refuse that push.
             return
         if commit != state.main:
             # Arrivals go first: if only some of these records are stored, the move is found again.
@@ -220,7 +240,7 @@ class Gate:
             ledger.cancel_void(scouts_too=True)
             self.planner.hand_merges.main_moved()
         self.configure(now, jobs)
-        self.pauses.end(*MAIN_IN_DOUBT)
+        self.pauses.end(*MAIN_MAY_HAVE_MOVED)
         self._main_is_fresh = True
 
     def configure(self, now: float, found: Found | None = None) -> None:
@@ -249,27 +269,31 @@ class Gate:
         self._follow_jobs()
 
     def _follow_jobs(self) -> None:
-        """The pool follows main's jobs too, and then counts its workers again."""
+        """Passes a change of main's jobs on. The pool follows them too, and then counts its workers again."""
         if (jobs := self.job_sets.main) is not self._followed_jobs:
-            self._policy_is_stale |= jobs.shards != self._followed_jobs.shards
+            if jobs.shards != self._followed_jobs.shards:
+                self._policy_is_stale = True
             self._followed_jobs = jobs
             self.pauses.follow_jobs(jobs)
             self.planner.follow_jobs(jobs)
 
     def arrived(self, now: float, commit: str, id: int) -> None:
-        """To tell of many in turns: after `doubt_main`, and before the `main_read` of that commit."""
+        """A push from outside has brought this queued change to main.
+
+        Many can be told of in turns, after `main_may_have_moved` and before the `main_read` of that commit.
+        """
         if not self.state.landing and (change := self.state.changes.get(id)) and change.state == "queued":
             self._at(now).write(r.Arrived(now, id, commit, "it reached main by a push from outside the gate"))
 
     def forced_off(self, now: float, commits: Sequence[str]) -> None:
-        """Before the `main_read` that lacks them: if only this is stored, the move is found again."""
+        """Main has lost these. Call it before that `main_read`, so that a crash between loses nothing."""
         self._at(now).write(r.ForcedOff(now, dict.fromkeys(commits, self.state.next_change)))
 
     def origin_failed(self, message: str) -> None:
-        """Pauses until the next `main_read`."""
+        """The origin can't be reached, so merging pauses until the next `main_read`."""
         self.pauses.begin(Pause("origin", message))
 
-    def doubt_main(self) -> None:
+    def main_may_have_moved(self) -> None:
         """Main may have moved. Nothing is decided until the next `main_read`."""
         self.pauses.begin(Pause("rereading_main"))
 
@@ -286,7 +310,7 @@ class Gate:
         self._ledger.cancel_void()
 
     def not_landed(self, now: float, why: str, *, refused: bool = False) -> None:
-        """The push did not happen, and the fence has moved so that it never can."""
+        """The push did not happen and never can: it was not sent, was refused, or has been fenced off."""
         landing = self.state.landing
         assert landing is not None
         self._at(now).write(r.LandingCancelled(now, landing.id, why))
@@ -299,7 +323,7 @@ class Gate:
             self.planner.start(set_aside, "chain", FIRST, "The host refuses this tree")
 
     def push_lost(self, now: float, trouble: str | None) -> None:
-        """As `not_landed`, for one that got no answer. `trouble` is known only to the leader that sent it."""
+        """A push that got no answer did not happen. Only the leader that sent it knows the `trouble`."""
         landing = self.state.landing
         assert landing is not None
         self.not_landed(now, "its push did not happen, and now never can")
@@ -308,7 +332,7 @@ class Gate:
             self._build_carried(landing)
 
     def host_tried(self, now: float, trial: HostTrial, taken: Step | None = None, refusal: str = "") -> None:
-        """Against expectation, one of its refused steps may be `taken`, or its control get a `refusal`."""
+        """The host did as expected, unless a refused step would be `taken`, or another got a `refusal`."""
         refusals = self.planner.refusals
         self._at(now)
         if taken:
@@ -334,17 +358,17 @@ class Gate:
         self._ledger.cancel_void()
 
     def content_outage_seen(self, now: float, outage: str | None) -> None:
-        """Why a server that main needs gives no LFS content or submodules. None once it does again."""
+        """A server that main needs gives no LFS content or submodules. With None, it does again."""
         self._content_outage = outage
 
     # Merges.
 
     def front_trouble_seen(self, now: float, trouble: tuple[int, str] | None) -> None:
-        """The first change, and why the leader keeps failing to prepare a build for it."""
+        """The leader keeps failing to prepare a build for the first change. `trouble` has its id, and why."""
         self._front_trouble = trouble
 
     def assembled(self, now: float, candidate_id: int, tree: str, jobs: Found | None = None) -> None:
-        """A new leader merges again what its predecessor had merged, and reports that too.
+        """A candidate has been merged. A new leader merges again what the last one had, and reports that too.
 
         Under `repo.jobs_file`, report parents first, with the `jobs` in the tree.
         """
@@ -386,7 +410,7 @@ class Gate:
         ledger.cancel_void(look_at_all=candidate.branches > 0)
 
     def scoped(self, now: float, build_id: int, called: scopes.Called | None) -> None:
-        """With None, the build runs every job. May be late or repeated."""
+        """The build's diff calls for these jobs, or with None for all. The report may be late or repeated."""
         ledger, config = self._at(now), self.job_sets.main
         if (build := ledger.build(build_id)) and build.state == "waiting" and not build.is_scoped:
             ledger.scope(build, scopes.left_out(self.state, config, build, called))
@@ -398,7 +422,7 @@ class Gate:
         self.planner.hand_merges.answered(build_id)
 
     def not_assembled(self, now: float, candidate_id: int) -> None:
-        """Of a void candidate. A scout's changes, or the main that it is on, may be gone before its merge."""
+        """A void candidate can't be merged. A scout's changes, or its main, may be gone by then."""
         candidate, ledger = self.state.candidates[candidate_id], self._at(now)
         for build in self.state.builds_of(candidate):
             if build.state == "waiting" and candidate.probe:
@@ -413,12 +437,13 @@ class Gate:
         self._rebuilds.give_up(change, FORCED_OFF)
 
     def _disown(self, candidate_id: int) -> None:
+        """Voids a candidate that has merged in another way than it did for an earlier leader."""
         if self.state.landing is None and candidate_id != self.state.root_id:
             self._ledger.write(r.Voided(self._ledger.now, candidate_id))
             self._ledger.cancel_void()
 
     def landed_listed(self, now: float, change: int, landed: Sequence[LandedWork]) -> None:
-        """Oldest first. With none, the search for the change's partner ends."""
+        """These landed between the change's fork and verdict, oldest first. With none, its search ends."""
         self._partners.listed(change, landed)
 
     def seeks_partner(self, change: int) -> bool:
@@ -430,12 +455,12 @@ class Gate:
         self._scarce.pool_counted(self.job_sets.main, live_workers, machines, limit)
 
     def pool_lacks(self, shortages: Mapping[str, str]) -> None:
-        """By digest, why the jobs of a waiting build can't run."""
+        """The jobs of some waiting builds can't run. `shortages` says why, by their digests."""
         self._shortages = shortages
 
     def hang_limit(self, shard: int) -> HangLimit:
-        """Any change can move a test to another shard, so a job's shards share what they have learnt."""
-        state, passes, config = self.state, self.state.passes, self.job_sets.main
+        """A job's shards share one limit, since any change can move a test to another shard."""
+        state, passes, config = self.state, self.state.recent_passes, self.job_sets.main
         if shard not in passes or self._job_digest != (state.job_rules or state.job):
             return UNLEARNT
         limit = widest([passes[each].limit for each in config.job_shards(shard) if each in passes])
@@ -462,7 +487,7 @@ class Gate:
         return max(self.pauses.min_workers, self._ledger.workers_wanted + unserved * self.planner.shards)
 
     def tests_withheld(self, now: float, build_id: int, withheld: tuple[Withheld, ...]) -> None:
-        """Call it before the build goes to the workers. What was withheld from it before stays so."""
+        """The build must not excuse these tests, nor any withheld before. Call it before its start."""
         if (build := self._at(now).build(build_id)) and build.state == "waiting":
             by_test = {each.test: each for each in (*withheld, *build.withheld)}
             if len(by_test) > len(build.withheld):
@@ -470,8 +495,8 @@ class Gate:
 
     def build_started(self, now: float, build_id: int, seats: Sequence[Seat]) -> bool:
         """Whether these seats are the build's. The first placement that is reported wins."""
-        if build_id in self.sides:
-            return self.sides.started(now, build_id, seats)
+        if build_id in self.side_builds:
+            return self.side_builds.started(now, build_id, seats)
         build = self._at(now).build(build_id)
         if build is None or not build.live or not build.attempt:
             return False
@@ -481,9 +506,9 @@ class Gate:
         return build.seats == tuple(seats)
 
     def sent_to_ci(self, now: float, build_id: int, run: CiRun) -> bool:
-        """As `build_started`. Push its commit only once this is stored."""
-        if build_id in self.sides:
-            return self.sides.started(now, build_id, (Seat(run.branch, CI_MACHINE),), run)
+        """Whether this run on a team's CI is the build's. Push its commit only once this is stored."""
+        if build_id in self.side_builds:
+            return self.side_builds.started(now, build_id, (Seat(run.branch, CI_MACHINE),), run)
         build = self._at(now).build(build_id)
         if build is not None and build.state == "waiting" and build.attempt:
             self._at(now).write(r.Started(now, build_id, (Seat(run.branch, CI_MACHINE),), run))
@@ -491,7 +516,7 @@ class Gate:
             self._at(now).write(r.CiRepeated(now, build_id, run))
         return bool(build and build.ci and build.ci.commit == run.commit)
 
-    def pass_doubted(self, now: float, build_id: int, late: Check) -> None:
+    def pass_contradicted(self, now: float, build_id: int, late: Check) -> None:
         """The CI has contradicted its pass. If a push is under way, the next landing finds the mark."""
         state, ledger = self.state, self._at(now)
         if not ((build := state.builds.get(build_id)) and build.ci):
@@ -502,9 +527,9 @@ class Gate:
         if build.state != "passed":
             return
         # The run that passed stays on record, to tell later reports from its own.
-        doubted = replace(build.ci.check(late.name), state=late.state, said=late.said)
-        if build.ci.after(doubted) != build.ci:
-            ledger.write(r.CheckReported(now, build_id, doubted))
+        contradicted = replace(build.ci.check(late.name), state=late.state, said=late.said)
+        if build.ci.after(contradicted) != build.ci:
+            ledger.write(r.CheckReported(now, build_id, contradicted))
         candidate = state.candidates.get(state.suspect_of(build))
         is_pushed = candidate and state.landing and candidate.change in state.landing.changes
         if candidate and not (candidate.void or candidate is state.root or is_pushed):
@@ -525,23 +550,23 @@ class Gate:
         ledger.cancel_void()
 
     def check_reported(self, now: float, build_id: int, check: Check) -> None:
-        """May be late or repeated."""
-        if build_id in self.sides:
-            self.sides.check_reported(now, build_id, check)
+        """A team's CI has reported on one check. The report may be late or repeated."""
+        if build_id in self.side_builds:
+            self.side_builds.check_reported(now, build_id, check)
         build = self._at(now).build(build_id)
         if build is not None and build.live and build.ci and build.ci.after(check) != build.ci:
             self._at(now).write(r.CheckReported(now, build_id, check))
 
     def shard_prepares(self, now: float, build_id: int, shard: int, preparing: bool) -> None:
-        """May be late."""
+        """A shard's job is slow to begin, or has now begun. The report may be late."""
         build = self._at(now).build(build_id)
         if build is not None and build.state == "running" and shard in build.shard_numbers:
             self._at(now).write(r.ShardPrepares(now, build_id, shard, preparing))
 
     def symptom_seen(self, now: float, build_id: int, symptom: Symptom) -> None:
-        """May be late or repeated."""
-        if build_id in self.sides:
-            self.sides.symptom_seen(now, build_id, symptom)
+        """A running shard has named a failed test, or gone silent. The report may be late or repeated."""
+        if build_id in self.side_builds:
+            self.side_builds.symptom_seen(now, build_id, symptom)
         build = self._at(now).build(build_id)
         if build is None or build.state != "running" or symptom.shard not in build.shard_numbers:
             return
@@ -563,8 +588,9 @@ class Gate:
             self.build_lost(now, build_id, why, None, by_error=outcome.fault != "server")
 
     def shard_ended(self, now: float, build_id: int, result: ShardResult) -> None:
-        if build_id in self.sides:
-            self.sides.shard_ended(now, build_id, result)
+        """Counts the result if `rules` lets it, and ends the build once that is settled."""
+        if build_id in self.side_builds:
+            self.side_builds.shard_ended(now, build_id, result)
         build = self._at(now).build(build_id)
         if build is not None and ci_losses.must_repeat(self.state, build):
             return
@@ -573,9 +599,10 @@ class Gate:
                 of_job = self.job_sets.of(build.job).job_shards(result.shard)
                 result = replace(result, job_shards=tuple(of_job))
             self._at(now).write(r.ShardEnded(now, build_id, result))
-            self._settle(build)
+            self._end_if_decided(build)
 
-    def _settle(self, build: Build) -> None:
+    def _end_if_decided(self, build: Build) -> None:
+        """Ends the build once its results decide it. If it fails fast, one failed shard does."""
         failure = build.failure
         if rules.has_passed(build) and self._job_edits.may_pass(build):
             self._ledger.end(r.BuildEnded(self._ledger.now, build.id, "passed"))
@@ -587,16 +614,16 @@ class Gate:
         build = self.state.builds.get(build_id)
         if build is None or shard not in self.job_sets.of(build.job).movable_shards:
             return False
-        if may := lost_shards.may_move(self.state, build, shard, seat, died=died):
+        if may := lost_builds.may_move(self.state, build, shard, seat, died=died):
             self._at(now).write(r.ShardMoved(now, build_id, shard, seat, why, died))
         return may
 
     def build_lost(
         self, now: float, build_id: int, why: str, machine: str | None, by_error: bool = False
     ) -> None:
-        """`machine` is set if it went away under the build. See `Build.by_error`."""
-        if build_id in self.sides:
-            self.sides.lost(now, build_id, why)
+        """The build has no result. `machine` is set if that went away under it. See `Build.by_error`."""
+        if build_id in self.side_builds:
+            self.side_builds.lost(now, build_id, why)
         state, build = self.state, self._at(now).build(build_id)
         if build is None or not build.live:
             return
@@ -622,8 +649,8 @@ class Gate:
 
     def build_aborted(self, now: float, build_id: int, why: str, machine: str) -> None:
         """That machine could not check the tree out, or the job destroyed its own run there."""
-        if build_id in self.sides:
-            self.sides.lost(now, build_id, why)
+        if build_id in self.side_builds:
+            self.side_builds.lost(now, build_id, why)
         build = self._at(now).build(build_id)
         if build is None or build.state != "running":
             return
@@ -638,21 +665,24 @@ class Gate:
     # Deciding.
 
     def step(self, now: float, time_of_day: float | None = None) -> Ready:
-        """Times that people gave go by `time_of_day`. It differs from `now` once the clock has been set."""
+        """Decides what follows from the events since the last step.
+
+        Times that people gave go by `time_of_day`, which differs from `now` once the clock has been set.
+        """
         state, ledger, pauses = self.state, self._at(now), self.pauses
-        self.planner.begin_pass(main_is_fresh=self._main_is_fresh)
+        self.planner.begin_planning(main_is_fresh=self._main_is_fresh)
         self._main_is_fresh = False
         self._scarce.measure(self.job_sets.main)
         self._scarce.replan(self.job_sets.main)
         if not (pauses.workers or pauses.find("counting_workers")) and (lost := losses.pool_lost(state, now)):
             ledger.write(lost)
-        pause_due = timed_pauses.follow_clock(ledger, time_of_day or now)
+        pause_due = follow_clock(ledger, time_of_day or now)
         expiry_due = quarantine_orders.follow_clock(ledger, time_of_day or now)
         self._note_records()
         self._keep_urgent_changes_first()
         fallback = self._review_fallback()
         wakes, error = [ledger.dispatch_due(), pause_due, expiry_due], None
-        if ledger.cancel_doomed():
+        if ledger.cancel_next_batch():
             # No policy sees a void chain build that is live.
             wakes.append(now)
         elif state.main and self._is_configured():
@@ -666,7 +696,7 @@ class Gate:
                 self._fallback.policy_raised()
                 wakes.append(now + 1)
             self._follow_edits()
-            wakes += [self._use_spare_workers(), self.sides.step(now, may_start=pauses.may_build)]
+            wakes += [self._use_spare_workers(), self.side_builds.step(now, may_start=pauses.may_build)]
             wakes += [ledger.dispatch_due(), pauses.retry_at if pauses.retry_at > now else None]
         self._policy_error = error
         self._scarce.measure(self.job_sets.main)
@@ -679,7 +709,7 @@ class Gate:
         while (holding := pauses.to_announce()) is not None:
             ledger.write(r.PauseChanged(now, pauses.reason, holding[0].kind if holding else None, holding))
         ready = Ready(*self.take_output(), min(filter(None, wakes), default=None), error, fallback)
-        if error is None and (self.planner.spent or any(map(_needs_another_pass, self._unobserved))):
+        if error is None and (self.planner.spent or any(map(_needs_another_step, self._unobserved))):
             ready.wake_at = now
         return ready
 
@@ -705,6 +735,7 @@ class Gate:
         return records, effects
 
     def _note_records(self) -> None:
+        """Passes new records on to the parts of the gate that follow them, and keeps them for the policy."""
         fresh, self._noted = self._ledger.records[self._noted :], len(self._ledger.records)
         if not fresh:
             return
@@ -715,14 +746,15 @@ class Gate:
                 self._advisor.note(record)
             if type(record) is r.Rejected or type(record) is r.Withdrawn:
                 self._dropped.add(record.change)
-                self._urgency_may_have_lapsed |= self.state.changes[record.change].urgent
+                if self.state.changes[record.change].urgent:
+                    self._urgency_may_have_lapsed = True
             elif type(record) is r.Explained:
                 self._explained.add(record.change)
-            elif type(record) in _UPHEAVALS:
+            elif type(record) in _RENEW_THE_POLICY:
                 self._policy_is_stale = self._urgency_may_have_lapsed = True
 
     def _keep_urgent_changes_first(self) -> None:
-        """A parent that is no longer urgent would hold them behind any pause."""
+        """Promotes them again if a parent that is no longer urgent would hold them behind a pause."""
         # Until main is read the store may be an old copy, and this would pass for its latest order.
         if self._urgency_may_have_lapsed and not (self.state.landing or self.pauses.find("main_unread")):
             if changes := urgency.held_back(self.state):
@@ -731,19 +763,24 @@ class Gate:
             self._urgency_may_have_lapsed = False
 
     def _review_fallback(self) -> str | None:
-        """Returns its reason, if it begins now."""
+        """Decides whether the plain policy takes over. If it does so just now, this returns why."""
         fallback, before = self._fallback, self._fallback.reason
         if self._stand_in:
             # A pause leaves the wait only once its end is on record.
             is_paused = bool(self.pauses.current or self.state.announced_pause)
             fallback.review(self._ledger.now, self.planner.capacity, is_paused=is_paused)
-        self._policy_is_stale |= fallback.reason != before
+        if fallback.reason != before:
+            self._policy_is_stale = True
         return None if before else fallback.reason
 
     def _plan(self) -> list[float | None]:
+        """Lets the policy plan. Before and after it, the core starts what a verdict needs under any policy.
+
+        Returns the times at which its parts want another step.
+        """
         state, planner = self.state, self.planner
         unobserved, self._unobserved = self._unobserved, []
-        is_searching = state.health == "red" and planner.now < (main_health.recovers_at(state) or math.inf)
+        is_searching = state.health == "red" and planner.now < (main_watch.recovers_at(state) or math.inf)
         excused, state.indexes.excused = state.indexes.excused, []
         hearer = self.policy if excused and isinstance(self.policy, HearsExcuses) else None
         if self._policy_is_stale or is_searching != self._is_searching or (excused and not hearer):
@@ -764,8 +801,8 @@ class Gate:
         if not self.pauses.may_build:
             return [trial_due]
         outage_due = self._outage_watch.step(unobserved)
-        planner.refusals.follow_verdicts(planner.bar)
-        main_due, watched = main_health.watch_main(state, planner, self.pauses), state.index
+        planner.refusals.follow_verdicts(planner.verdict_context)
+        main_due, watched = main_watch.watch_main(state, planner, self.pauses), state.index
         with self._in_policy():
             wake_at = self.policy.plan(planner)
         self._retry_stranded(unobserved)
@@ -773,8 +810,8 @@ class Gate:
         self._ledger.cancel_needless_controls()
         # The policy may have ended the head, or cancelled a build that its verdict needs.
         if state.index > watched:
-            planner.refusals.follow_verdicts(planner.bar)
-            main_due = main_health.watch_main(state, planner, self.pauses)
+            planner.refusals.follow_verdicts(planner.verdict_context)
+            main_due = main_watch.watch_main(state, planner, self.pauses)
         return [
             wake_at,
             main_due,
@@ -784,7 +821,7 @@ class Gate:
         ]
 
     def _retry_stranded(self, records: Sequence[r.Record]) -> None:
-        """A policy may count on a carrier without knowing that its base is too new."""
+        """Builds a failed tree again, if the policy counts on a build behind it whose base is too new."""
         state, planner = self.state, self.planner
         failed = (each.build for each in records if isinstance(each, r.BuildEnded) and each.state == "failed")
         for build in filter(None, map(state.builds.get, failed)):
@@ -796,11 +833,12 @@ class Gate:
                 planner.start(stranded, "chain", build.priority, "the builds behind it ran fewer tests")
 
     def _use_spare_workers(self) -> float | None:
+        """Gives the workers that the queue does not want to searches for partners, and then to appeals."""
         state, pauses = self.state, self.pauses
         for record in self._ledger.records[self._noted :]:
             if isinstance(record, r.Rejected) and record.change in state.changes:
                 self._partners.begin(state.changes[record.change])
-        may_start = pauses.may_build and not state.doubt.failing
+        may_start = pauses.may_build and not state.main_trouble.failing
         self._partners.step(pauses.workers, may_start=may_start)
         free_workers = self.planner.free_workers - self._partners.held
         return self._rebuilds.step(pauses.workers, free_workers, may_start=may_start)
@@ -829,6 +867,7 @@ class Gate:
             raise _PolicyRaised(error) from error
 
     def _remember(self) -> None:
+        """Stores what the policy has learnt, when its window changes and now and then."""
         index, window = self._remembered
         overdue = self.state.index - index >= RECORDS_BETWEEN_MEMORIES
         # Of a change that is archived, a new policy knows only what the memory says.
@@ -867,18 +906,18 @@ class Gate:
         builds = [build.id for change in (*changes, *appealed) for build in state.builds_of(change)]
         of_main = [build for build in state.builds.values() if build.kind == "main" and not build.live]
         kept = [build.id for build in of_main if build.candidate == state.root_id][-RED_EVIDENCE:]
-        kept += (build.id for build in self._outside_losses.trials)
+        kept += (build.id for build in self._outside_losses.tests)
         builds += (
             each.id for each in of_main if each.id not in kept and not controls.may_decide(state, each)
         )
         return r.Archived(self._ledger.now, tuple(change.id for change in changes), tuple(builds))
 
     def archived(self, batch: r.Archived) -> None:
-        """The archive holds them. They leave at the next step, once the policy has seen their end."""
+        """The archive holds these. They leave at the next step, once the policy has seen their end."""
         self._archived = batch
 
     def _unrevised(self, batch: r.Archived) -> r.Archived:
-        """A change that was explained while its row was being written stays, to be written again."""
+        """Leaves out any change that was explained while its row was being written, to write it again."""
         changes = tuple(id for id in batch.changes if id not in self._explained)
         kept = {
             build
@@ -894,11 +933,11 @@ class Gate:
             self._ledger.cancel_void()
 
     def recover(self, now: float, ending: Ending) -> None:
-        """For a change that is queued, or that the restored state has never heard of."""
+        """Ends a change as the origin tells. It is queued, or the restored state has never heard of it."""
         ledger, build = self._at(now), self.state.builds.get(ending.change.build or 0)
         if build and build.live and build.attempt:
             ledger.effects.append(Release(build.id))
-        # Up to format 3 a change could have more keys than one record holds.
+        # An old ending may have more keys than one record holds.
         keys = ending.change.other_keys
         told = replace(ending.change, other_keys=keys[:MOST_KEYS])
         ledger.write(r.Recovered(now, told.id, replace(ending, change=told)))
@@ -908,5 +947,5 @@ class Gate:
             ledger.cancel_void()
 
 
-def _needs_another_pass(record: r.Record) -> bool:
+def _needs_another_step(record: r.Record) -> bool:
     return isinstance(record, r.Rejected) or (isinstance(record, r.BuildEnded) and record.state == "failed")

@@ -12,37 +12,38 @@ Key = TypeVar("Key", bound=Hashable)
 
 class Indexes:
     def __init__(self) -> None:
-        # How many of the state's builds have each tree, and each depth of base.
+        # These count the state's builds by tree, and by the depth of their base.
         self.trees, self.bases = Counter[str | None](), Counter[int]()
-        # The trees that may have no build left.
+        # These trees may have no build left.
         self.unbuilt: set[str | None] = set()
-        # Those of the kind `main`, oldest first.
+        # It has the builds of the kind `main`, oldest first.
         self.main_builds: dict[int, Build] = {}
-        # Those of the kind `chain`, by candidate, oldest first.
+        # It has the chain builds of each candidate, oldest first.
         self.chain_builds: dict[int, tuple[Build, ...]] = {}
-        # The live builds whose candidates may have become void, or main, since the ledger last looked.
-        self.upset_builds: set[int] = set()
-        # The builds that were excused since the gate last looked.
+        # The candidates of these live builds may have become void, or main, since the ledger last looked.
+        self.builds_to_review: set[int] = set()
+        # These builds were excused since the gate last looked.
         self.excused: list[Build] = []
-        # The root's builds that test main, with what its list of builds was like then.
+        # It caches the root's builds that test main, with what the root's list of builds was like then.
         self.tests_of_main: tuple[tuple[int, ...], list[Build]] = ((), [])
-        # By commit, the changes that have ended.
+        # Each commit maps to its changes that have ended.
         self.ended: dict[str, set[int]] = {}
-        # By candidate, what earlier walks towards the root have found. See `State.runs`.
+        # It caches by candidate what earlier walks towards the root have found. See `State.runs`.
         self.rows: dict[int, tuple[int, Candidate]] = {}
-        # For the candidates that have asked: the chain builds on top of each that have passed.
+        # Each candidate that has asked maps to the chain builds on top of it that have passed.
         self.passed_on_top: dict[int, list[int]] = {}
-        # The changes of which some build has failed a test or gone silent. No other has a failure to tally.
-        self.troubled: set[int | None] = set()
-        # The changes that are queued or have an appeal, by each of their names.
+        # Some build of each of these changes has failed a test or gone silent. No other has a failure to
+        # tally.
+        self.with_failures: set[int | None] = set()
+        # A change that is queued or has an appeal is here under each of its names.
         self.open_by_name: dict[str, set[int]] = {}
-        # The changes whose appeals are won.
+        # These changes have won their appeals.
         self.won_appeals: set[int] = set()
-        # Those whose verdicts on tests are pending and not yet won, oldest first.
+        # The verdicts on these are pending, and their appeals are not yet won. They are oldest first.
         self.pending_appeals: dict[int, None] = {}
-        # Those whose appeal has opened, moved on or closed since the gate last looked.
-        self.stirred_appeals: set[int] = set()
-        # How many changes of each class are queued.
+        # The appeals of these have opened, moved on or closed since the gate last looked.
+        self.changed_appeals: set[int] = set()
+        # So many changes of each class are queued.
         self.in_class = Counter[str]()
 
     def count_member(self, change: Change, step: int) -> None:
@@ -66,7 +67,7 @@ class Indexes:
         self.note_appeal(change.id, appeal)
 
     def note_appeal(self, change: int, appeal: Appeal) -> None:
-        self.stirred_appeals.add(change)
+        self.changed_appeals.add(change)
         if appeal.is_won:
             self.won_appeals.add(change)
             self.pending_appeals.pop(change, None)
@@ -75,7 +76,7 @@ class Indexes:
         self.remove_names(change)
         self.won_appeals.discard(change.id)
         self.pending_appeals.pop(change.id, None)
-        self.stirred_appeals.add(change.id)
+        self.changed_appeals.add(change.id)
 
     def forget(self, candidate: int) -> None:
         for found in (self.rows, self.passed_on_top):
@@ -85,7 +86,7 @@ class Indexes:
         self.ended.setdefault(change.commit, set()).add(change.id)
 
     def remove_ended(self, change: Change) -> None:
-        self.troubled.discard(change.id)
+        self.with_failures.discard(change.id)
         if others := self.ended.pop(change.commit, set()) - {change.id}:
             self.ended[change.commit] = others
 
@@ -93,7 +94,7 @@ class Indexes:
         self.trees[tree] += 1
         self.bases[build.base_depth] += 1
         if build.failed_index or build.silent_index:
-            self.troubled.add(build.change)
+            self.with_failures.add(build.change)
         if build.kind == "main":
             self.main_builds[build.id] = build
         elif build.kind == "chain":

@@ -12,23 +12,23 @@ from msgspec import UNSET
 from tollgate.base.config import Config
 from tollgate.base.errors import TollgateError
 from tollgate.core import records as r
-from tollgate.core import scopes
 from tollgate.core.apply import apply
 from tollgate.core.effects import Assemble, Dispatch, Effect, Release, Scope
-from tollgate.core.job_sets import JobSets
+from tollgate.core.losses import lost_builds as losses
 from tollgate.core.model import Base, Build, BuildKind, Candidate, Reason
+from tollgate.core.proof import controls, full_proof
+from tollgate.core.proof.four_steps import Proof
 from tollgate.core.quarantine.lists import as_in_its_proof
 from tollgate.core.rules import RuleViolation, has_passed
+from tollgate.core.selection import scopes
+from tollgate.core.selection.job_sets import JobSets
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls, proof
-from tollgate.core.verdicts import lost_builds as losses
-from tollgate.core.verdicts.order import Order
 
 # A build that is lost this often is retried ever more slowly.
 PROMPT_RETRIES = 3
 MAX_RETRY_SECONDS = 30.0
 AVOIDED_MACHINES = 2
-# Of the builds that one event has made void. The next steps cancel the rest.
+# So many void builds are cancelled at once. The next steps cancel the rest.
 CANCELLED_AT_ONCE = 1000
 
 
@@ -44,7 +44,7 @@ def _failed_anywhere(builds: Iterable[Build]) -> set[str]:
 
 
 def _jobs_to_try(state: State, candidate: Candidate) -> str:
-    """The chain builds of an edit run the set that it last did not pass. See `job_edits`."""
+    """The jobs for its next chain build. For an edit, they are the set that it last did not pass."""
     sets = state.sets_of(candidate)
     if len(sets) == 1:
         return sets[0]
@@ -58,36 +58,37 @@ def _jobs_to_try(state: State, candidate: Candidate) -> str:
 
 
 _OF_A_BUILD = (r.Planned, r.Started, r.SymptomSeen, r.ShardEnded, r.BuildEnded)
+_OF_AN_END = (r.ShardEnded, r.BuildEnded)
 
 
 class Ledger:
     def __init__(self, config: Config, state: State) -> None:
         self.state, self.job_sets = state, JobSets(config, state)
         self.now = 0.0
-        # The digest of main's jobs, and the index at which their `paths` last went on record.
+        # The `paths` of the jobs with this digest last went on record at this index.
         self._declared = ("", 0)
         self.records: list[r.Record] = []
         self.effects: list[Effect] = []
-        # How many workers the live builds hold or wait for.
+        # The live builds hold or wait for so many workers.
         self.workers_wanted = sum(map(_workers_wanted, state.live()))
         # The planner names a change here, and any news of that one's builds or controls clears it.
         self.quiet_change: int | None = None
-        # How many records have told of the end of a probe for a partner, or of one of its shards.
+        # So many records have told of the end of a probe for a partner, or of one of its shards.
         self.probe_news = 0
-        # By build, oldest first: since when it has waited for workers. Spare builds are left out.
+        # Each build that waits for workers maps to since when, oldest first. Spare builds are left out.
         self.unplaced: dict[int, float] = {}
         self._delayed: list[tuple[float, int]] = []
-        # During an outage: the builds that will be dispatched once it is over.
+        # During an outage, these builds wait to be dispatched once it is over. It is None at other times.
         self._held: dict[int, None] | None = None
-        # The subject of each live control, and the subjects whose controls may no longer be needed.
+        # Each live control maps to its subject. The controls of the unsettled ones may no longer be needed.
         self._subjects = {build.id: build.subject for build in state.live() if build.subject}
         self._unsettled: set[int | None] = set(self._subjects.values())
-        # The void builds that are yet to be cancelled, each with the reason.
-        self._doomed: dict[int, str] = {}
+        # These void builds are yet to be cancelled, each for its reason.
+        self._to_cancel: dict[int, str] = {}
         self._broken_by: Exception | None = None
 
     def broken(self, error: Exception) -> BrokenInvariant:
-        """Nothing more is written or let out, even if whoever gets this exception swallows it."""
+        """Lets nothing more be written or let out, even if whoever gets the exception swallows it."""
         self._broken_by = self._broken_by or error
         return BrokenInvariant(f"the gate's core raised {self._broken_by!r}")
 
@@ -108,8 +109,8 @@ class Ledger:
             build = self.state.builds[record.build]
             if (build.subject or build.change) == self.quiet_change:
                 self.quiet_change = None
-        if isinstance(record, (r.ShardEnded, r.BuildEnded)):
-            self.probe_news += self.state.builds[record.build].purpose == "partner"
+        if isinstance(record, _OF_AN_END) and self.state.builds[record.build].purpose == "partner":
+            self.probe_news += 1
         match record:
             case r.Planned():
                 self.workers_wanted += _workers_wanted(self.state.builds[record.build])
@@ -118,7 +119,8 @@ class Ledger:
             case r.Started():
                 self.unplaced.pop(record.build, None)
             case r.ShardEnded():
-                self.workers_wanted -= not (build := self.state.builds[record.build]).is_spare
+                if not self.state.builds[record.build].is_spare:
+                    self.workers_wanted -= 1
             case r.BuildEnded():
                 self.workers_wanted -= _workers_wanted(build := self.state.builds[record.build])
                 self._subjects.pop(build.id, None)
@@ -189,8 +191,8 @@ class Ledger:
                 self.cancel(control, f"no verdict on change {control.subject} waits for it")
 
     def cancel_void(self, *, scouts_too: bool = False, look_at_all: bool = False) -> None:
-        """A scout is only a hint, so it may outlive its candidate, unless that can't be assembled."""
-        state, upset = self.state, self.state.indexes.upset_builds
+        """Cancels the builds of void candidates. A scout is only a hint, so it may go on if it merges."""
+        state, upset = self.state, self.state.indexes.builds_to_review
         for id in sorted(state.live_builds if scouts_too or look_at_all else upset & state.live_builds):
             build = state.builds[id]
             candidate = state.candidates[build.candidate]
@@ -198,25 +200,25 @@ class Ledger:
                 # On a busy day, main moves on before any canary could end.
                 continue
             if candidate.id == state.root_id and build.kind != "main":
-                self._doomed.setdefault(id, "it has landed")
+                self._to_cancel.setdefault(id, "it has landed")
             elif build.is_kept and not scouts_too:
                 continue
             elif candidate.void and (build.kind != "scout" or scouts_too or self._is_stranded(build)):
-                self._doomed.setdefault(id, candidate.void)
+                self._to_cancel.setdefault(id, candidate.void)
         upset.clear()
-        self.cancel_doomed()
+        self.cancel_next_batch()
 
-    def cancel_doomed(self) -> bool:
+    def cancel_next_batch(self) -> bool:
         """Cancels some of the void builds that `cancel_void` has left. Returns whether there were any."""
-        if not self._doomed:
+        if not self._to_cancel:
             return False
-        for id in list(islice(self._doomed, CANCELLED_AT_ONCE)):
+        for id in list(islice(self._to_cancel, CANCELLED_AT_ONCE)):
             self.build(id)
         return True
 
     def build(self, id: int) -> Build | None:
-        """For news of a build. One that is due to be cancelled is, so that the news changes nothing."""
-        build, why = self.state.builds.get(id), self._doomed.pop(id, None)
+        """The build that news is about. One that is due to be cancelled now is, so the news does nothing."""
+        build, why = self.state.builds.get(id), self._to_cancel.pop(id, None)
         if why and build and build.live:
             self.cancel(build, why)
         return build
@@ -236,6 +238,7 @@ class Ledger:
         self.workers_wanted += _workers_wanted(build) - wanted
 
     def dispatch(self, build: Build) -> None:
+        """Sends a merged build to the workers, once its jobs are known and any delay is over."""
         config = self.job_sets.of(build.job if build.is_of_appeal else self.state.job)
         if scopes.is_unscoped(config, build):
             if isinstance(settled := scopes.settle(self.state, config, build), Scope):
@@ -252,7 +255,7 @@ class Ledger:
             self._dispatch_now(build)
 
     def dispatch_due(self) -> float | None:
-        """Returns when the next delayed build is due."""
+        """Sends the delayed builds that are due, and returns when the next one is."""
         # One that is due later than any delay is long was put off by a clock that went back.
         while self._delayed and not self.now < self._delayed[0][0] <= self.now + MAX_RETRY_SECONDS:
             build = self.state.builds.get(heapq.heappop(self._delayed)[1])
@@ -287,12 +290,12 @@ class Ledger:
             for other in tries
             if not (other.failure and other.failure.test in anywhere)
         )
-        # Only the latest: once every machine is to be avoided, the same one may get each try.
+        # Only the latest count. If every machine were to be avoided, the same one might get each try.
         avoid = tuple(sorted(set([machine for machine in machines if machine][-AVOIDED_MACHINES:])))
         failures = [each.failure for each in tries if each.failure]
         prefer = tuple[str, ...]()
         if build.kind == "main":
-            prefer = tuple(machine for machine in self._doubted_machines(build) if machine not in avoid)
+            prefer = tuple(machine for machine in self._suspect_machines(build) if machine not in avoid)
         self.effects.append(
             Dispatch(
                 build.id,
@@ -321,20 +324,23 @@ class Ledger:
         own = state.builds_of(state.changes[build.change or 0])
         return [each for each in own if each.kind == "chain" or each.purpose == "proof"]
 
-    def _doubted_machines(self, control: Build) -> list[str]:
-        """Those that may be to blame in place of a change."""
+    def _suspect_machines(self, control: Build) -> list[str]:
+        """The machines that may be to blame in place of a change. The control should run on those."""
         state = self.state
         suspect = state.candidates.get(state.suspect_of(control)) if control.subject else None
         if (
             suspect
             and control.purpose == "control"
-            and (machine := proof.untried_machine(Order.of(state, suspect)))
+            and (machine := full_proof.untried_machine(Proof.of(state, suspect)))
         ):
             return [machine]
         return losses.machines_to_prove(state)
 
     def _timeout_factor(self, build: Build) -> int:
-        """Main gets longer than a change, so that its pass can show that the suite has grown slower."""
+        """How many times the limit for hangs it gets.
+
+        Main gets longer than a change, so that its pass can show that the suite has grown slower.
+        """
         state, candidate = self.state, self.state.candidates[build.candidate]
         each_try = state.thresholds.retry_timeout_factor
         factor: int
@@ -346,7 +352,7 @@ class Ledger:
 
 
 def _workers_wanted(build: Build) -> int:
-    """The workers of a spare build count as free."""
+    """How many workers it holds or waits for. Those of a spare build count as free."""
     return 0 if build.is_spare else build.unfinished
 
 
@@ -362,7 +368,7 @@ Result = TypeVar("Result")
 def fatal_errors(
     verb: Callable[Concatenate[Writer, Arguments], Result],
 ) -> Callable[Concatenate[Writer, Arguments], Result]:
-    """For a verb whose caller outlives its errors: all but a refusal end the term."""
+    """Makes any error of the method but a refusal end the term, since its caller would carry on."""
 
     @functools.wraps(verb)
     def guarded(self: Writer, /, *args: Arguments.args, **kwargs: Arguments.kwargs) -> Result:

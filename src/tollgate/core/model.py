@@ -1,6 +1,6 @@
 """The things that the gate keeps track of.
 
-Candidates form a tree whose root is main. With A, B and C queued and B in doubt:
+Candidates form a tree whose root is main. With A, B and C queued and B a suspect:
 
     main ── A ─┬─ B          B's own build decides B, once A has landed
                └─ C          C is built on what is expected to land
@@ -9,7 +9,6 @@ Each candidate is merged once, and a build is one attempt to test one candidate.
 root down the tree. Whatever hangs off the path that it took is void.
 """
 
-import math
 from collections.abc import Sequence
 from functools import reduce
 from typing import Literal
@@ -19,11 +18,13 @@ from msgspec import Struct, field
 from tollgate.base.config import Job
 from tollgate.core.ci_runs import CiRun
 from tollgate.core.quarantine.model import Withheld
-from tollgate.core.verdicts.passes_owed import NOTHING_OWED, PassesOwed
 
 ChangeState = Literal["queued", "merged", "failed", "withdrawn"]
+# Only a chain build can land or fail a change. A scout is a hint for the policy. A build of the kind `main`
+# has no change of its own: it tests main, or is a control.
 BuildKind = Literal["chain", "scout", "main"]
-# Why a build was planned. A policy plans those for the queue and the search for a fix, and the core the rest.
+# A purpose says why a build was planned. A policy plans those for the queue and for the search for a fix, and
+# the core plans the rest.
 Purpose = Literal[
     "queue",
     "control",
@@ -36,7 +37,7 @@ Purpose = Literal[
     "proof",
     "proof_control",
     "other_jobs",
-    # Only for the run of a side build, which is never among the state's builds.
+    # These two are only for the run of a side build, which is never among the state's builds.
     "try",
     "advice",
 ]
@@ -67,34 +68,76 @@ Confirmation = Literal["pending", "confirmed", "overturned"]
 Health = Literal["green", "unknown", "red"]
 Outcome = Literal["passed", "failed", "timeout"]
 
-# The most symptoms that are kept of one shard.
+# So many symptoms are kept of one shard.
 MAX_SYMPTOMS = 20
-# The most tests that a job is asked for by name.
+# A job is asked for at most so many tests by name.
 MAX_NAMED_TESTS = 10
 # The reverts of a change are found by their keys.
 REVERT_KEY_PREFIX = "tollgate-revert-"
-# In place of a failed test's name.
+# This stands in for the name of a failed test, if the job hung.
 HUNG = "(a timeout)"
-# The priority of what the whole queue waits for.
+# A build that the whole queue waits for has this priority.
 FIRST = -(10**9)
+
+# These bounds let whatever is stored fit in any record or row.
+MOST_KEYS = 1000
+# Each fence lists the commits that were forced off main.
+MOST_FORCED_OFF = 300
+# A rewritten history loses every merge.
+MOST_OFF_MAIN = 5000
+MOST_PAUSES = 50
+# Each fence lists the quarantined tests too, and each shard is sent their names.
+MOST_QUARANTINED = 500
+# This counts steps and rejections together.
+MAX_PARTS_PER_PUSH = 500
+
+# A change that fails half of its runs passes so often in a row under once in 100.
+MOST_PASSES = 7
+MOST_SHARDS = 32
+
+
+class PassesOwed(Struct, frozen=True, omit_defaults=True, gc=False):
+    """What a commit's failures leave to its next approval, so that a retry is no new lottery."""
+
+    passes: int = 0
+    # If all of those failures were timeouts, this is the longest. A pass that takes longer shows that none
+    # hung.
+    stopped_after: float = 0.0
+    # If jobs have `paths`, this has the digest and the number of each shard that failed. The passes must run
+    # them.
+    shards: tuple[tuple[str, int], ...] = ()
+
+    def plus(self, other: "PassesOwed") -> "PassesOwed":
+        parts = [each for each in (self, other) if each.passes]
+        limits = [each.stopped_after for each in parts]
+        stopped_after = max(limits, default=0.0) if all(limits) else 0.0
+        shards = tuple(dict.fromkeys(shard for each in parts for shard in each.shards))[-MOST_SHARDS:]
+        return PassesOwed(min(self.passes + other.passes, MOST_PASSES), stopped_after, shards)
+
+    def given(self, longest_pass: float) -> int:
+        """How many are owed once a pass has taken so many seconds."""
+        return 0 if 0 < self.stopped_after < longest_pass else self.passes
+
+
+NOTHING_OWED = PassesOwed()
 
 
 class Pause(Struct, frozen=True, omit_defaults=True, gc=False):
     """One reason not to merge."""
 
     kind: PauseKind
-    # Particulars to show, such as an admin's reason or the host's message.
+    # These are the particulars to show, such as an admin's reason or the host's message.
     detail: str = ""
-    # The change that it is about, if any.
+    # This is set if the pause is about one change.
     change: int | None = None
     by: str = ""
-    # If it waits for an admin: the index of the event that began it, and its time.
+    # A pause that waits for an admin has the index of the event that began it, and that event's time.
     id: int = 0
     since: float | None = None
-    # For an admin's pause that was set in advance, or that ends by itself.
+    # An admin may set a pause in advance, or have it end by itself.
     start: float | None = None
     until: float | None = None
-    # Of an admin's request.
+    # The key of the admin's request makes that safe to repeat.
     key: str = ""
 
 
@@ -102,9 +145,9 @@ class Membership(Struct, frozen=True, omit_defaults=True, gc=False):
     """The class that an approval was found to be in. It never changes."""
 
     name: str
-    # Whose turns it takes: its pull request's author, or else its approver.
+    # The approval takes this person's turns. That is its pull request's author, or else its approver.
     owner: str
-    # The cap that it was admitted under. 0 for a revert or a change that returns, which are never held.
+    # It was admitted under this cap. That is 0 for a revert or a change that returns, which are never held.
     cap: int = 0
 
 
@@ -113,7 +156,7 @@ class Waiver(Struct, frozen=True, gc=False):
 
     by: str
     reason: str
-    # The digest of the jobs that main had then. It waives no others.
+    # This is the digest of the jobs that main had then. No others are waived.
     jobs: str
 
 
@@ -124,31 +167,31 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     commit: str
     key: str
     author: str = ""
-    # Of the commit's author, whoever `author` names. Not known before format 6.
+    # This is the address of the commit's author, whoever `author` names. Old approvals lack it.
     author_address: str | None = None
     title: str = ""
-    # Whether the approver gave that, or it is the commit's own. Not known before format 4.
+    # It says whether the approver gave the title, or it is the commit's own. Old approvals don't say.
     title_given: bool | None = None
     ref: str | None = None
     after: int | None = None
-    # The commits between main and `commit`, newest first. It never grows.
+    # These are the commits between main and `commit`, newest first. The list never grows.
     covers: tuple[str, ...] = ()
-    # The changed paths, or a sample of them across directories if there are many.
+    # These are the changed paths, or a sample of them across directories if there are many.
     paths: tuple[str, ...] = ()
-    # Changes that must land first and have not. One that failed stays here for good.
+    # These changes must land first, and have not. One that has failed stays here for good.
     needs: tuple[int, ...] = ()
-    # Who approved it: the name of a token, or of a reviewer on the forge.
+    # The approver is named by a token's name, or by a login on the forge.
     by: str = ""
-    # The pull request whose rules it is held to.
+    # The change is held to the rules of this pull request.
     pull: int | None = None
-    # By the forge's clock, when it was asked for. A later /cancel withdraws it.
+    # This time is by the forge's clock, since a later /cancel there withdraws the change.
     asked_at: float | None = None
-    # If the gate itself has queued it in place of a failed change: that change, and its key.
+    # If the gate itself has queued it in place of a failed change, these are that change and its key.
     retry_of: int | None = None
     first_key: str = ""
     # The gate has queued an earlier change of this commit in that way, and does so only once.
     has_returned_before: bool = False
-    # For the failures of this commit's earlier approvals.
+    # It owes these passes for the failures of this commit's earlier approvals.
     inherited: PassesOwed = NOTHING_OWED
     member: Membership | None = None
 
@@ -157,67 +200,71 @@ class Advice(Struct, frozen=True, gc=False):
     """How a job with `voting = false` has fared with a change."""
 
     job: str
-    # The id of its side build.
+    # This is the id of the job's side build.
     side: int
     state: BuildState
-    # Once it has started: the build that has its log, and its first shard that failed.
+    # Once the job has started, these name the build that has its log, and its first shard that failed.
     build: int | None = None
     shard: int = 0
     tests: tuple[str, ...] = ()
-    # Why it has no result, or that it ran out of time.
+    # The note says why the job has no result, or that it ran out of time.
     note: str = ""
 
 
 class Change(Approval, kw_only=True):
+    """An approval, and all that has become of it."""
+
     approved_at: float
-    # Sorts the queue. Only `promote` makes it differ from the order of ids.
+    # The queue is sorted by this. Only a promotion makes it differ from the id.
     place: int
     urgent: bool = False
     # It is urgent only for as long as it is the parent of an urgent change that an admin named.
     taken_along: bool = False
     other_keys: tuple[str, ...] = ()
-    # Who else approved the commit while it was queued.
+    # These people approved the commit too, while it was queued.
     also_by: tuple[str, ...] = ()
     state: ChangeState = "queued"
     ended_at: float | None = None
-    # The approvals from this id on came after its ending. 0 if that is not known.
+    # The approvals from this id on came after its ending. It is 0 if that is not known.
     next_change: int = 0
-    # The deciding build.
+    # This is the deciding build: the pass that landed the change, or the failure that failed it.
     build: int | None = None
-    # If that failed its tests: the build that passed without the change, after an earlier failure.
+    # If the change failed its tests, this control passed without it. `Rejected` says when.
     control: int | None = None
     reason: Reason | None = None
     merged_as: str | None = None
-    # If it did not merge: for its own failures.
+    # If it did not merge, its own failures leave these passes to the next approval of its commit.
     owed: PassesOwed = NOTHING_OWED
-    # For its own failures on trees that a promotion or a push from outside has voided.
+    # It owes these for its failures on trees that a promotion or a push from outside has voided.
     owed_by_tree: dict[str, PassesOwed] = field(default_factory=dict)
-    # The oldest base on which it had failed when a promotion voided that build. See `diffs`.
+    # This is the oldest base on which it had failed when a promotion voided that build. See `diffs`.
     kept_base: "Base | None" = None
-    # If it did not merge: the commits of `covers` that landed while it was queued.
+    # It was queued across a restore that lost a landing, so nobody knows on which base it may have failed.
+    has_lost_base: bool = False
+    # If it did not merge, these commits of `covers` landed while it was queued.
     landed_meanwhile: tuple[str, ...] = ()
-    # How often main has got some of its commits without it. Its paths may then be fewer.
-    times_reached: int = 0
-    # How it ended, in words.
+    # The note says in words how it ended.
     note: str = ""
-    # The other changes that its failure is due to, and the evidence in sentences.
+    # Its failure is due to these other changes. The evidence is in sentences, for its author.
     because_of: tuple[int, ...] = ()
     evidence: tuple[str, ...] = ()
-    # Main when it failed. What the search for a partner has found: a pass of the commit alone, and in words.
+    # Main was at this commit when the change failed.
     failed_on: str = ""
+    # The search for a partner notes a pass of the commit alone, its finding in words, and whether it is over.
     passed_alone: int | None = None
     finding: str = ""
     searched: bool = False
-    # Of a verdict that rests on runs of a job. One for a parent is pending for as long as the parent's is.
+    # A verdict on tests is pending until its full proof is complete. So is one for a parent that is pending.
     confirmation: Confirmation = "confirmed"
-    # Its verdict came before the full proof. Once that is complete: its four builds, as in `Upheld`.
+    # Its verdict came before the full proof. Once that is complete, `upheld_by` has its four steps.
     failed_early: bool = False
     upheld_by: tuple[int, ...] = ()
-    # Why that proof can't be completed. The verdict is then overturned, though its tree has not passed.
+    # This says why that proof can't be completed. The verdict is then overturned, though the tree has not
+    # passed.
     lapsed: str = ""
-    # Otherwise, the passes of its tree that overturned it.
+    # Any other verdict is overturned by these passes of its tree.
     overturned_by: tuple[int, ...] = ()
-    # The change that the gate has queued in its place, or why it will not.
+    # The gate has queued this change in its place, or else `no_return` says why it will not.
     retried_as: int | None = None
     no_return: str = ""
     # It was withdrawn after it had failed, while it might have returned.
@@ -226,17 +273,20 @@ class Change(Approval, kw_only=True):
     withdrawn_by: str = ""
     waiver: Waiver | None = None
     advice: tuple[Advice, ...] = ()
-    # The builds that have it as their last change.
+    # These builds and candidates have it as their last change.
     builds: list[int] = field(default_factory=list)
     candidates: list[int] = field(default_factory=list)
 
     @property
     def is_taken_back(self) -> bool:
-        """It was withdrawn, before its verdict or after."""
+        """Whether it was withdrawn, before its verdict or after."""
         return self.state == "withdrawn" or self.is_called_off
 
     def owed_besides(self, tree: str | None) -> PassesOwed:
-        """For earlier approvals, and for its other trees. This one's failures count from its builds."""
+        """The passes that it owes for earlier approvals, and for its other trees.
+
+        The failures of this tree are counted from its builds instead.
+        """
         others = (owed for each, owed in self.owed_by_tree.items() if each != tree)
         return reduce(PassesOwed.plus, others, self.inherited)
 
@@ -246,7 +296,7 @@ class Change(Approval, kw_only=True):
         return NOTHING_OWED if self.state == "merged" else self.inherited.plus(self.owed)
 
 
-# The note of a change that was bound to fail for its parent, and that a retry withdrew to queue it again.
+# A change gets this note if it was bound to fail for its parent, and a retry withdrew it to queue it again.
 REPLACED_BY_RETRY = "its parent was retried, so its commit has to be queued behind that"
 
 
@@ -254,24 +304,42 @@ def fell_with_parent(change: Change) -> bool:
     return (change.reason == "parent" and not change.is_called_off) or change.note == REPLACED_BY_RETRY
 
 
+_LOWER_CASE = {code: chr(code).lower() for code in range(ord("A"), ord("Z") + 1)}
+
+
+def caseless(name: str) -> str:
+    """Not `str.lower`, which turns the Kelvin sign into k, and so one person's address into another's."""
+    return name.translate(_LOWER_CASE)
+
+
+def approvers_of(change: Change) -> set[str]:
+    return set(map(caseless, (change.by, *change.also_by)))
+
+
+def owners_on_record(change: Change) -> set[str]:
+    # Unless it is an address, the author is a display name, which may be another person's id.
+    authors = change.author_address, change.author if "@" in change.author else None
+    return approvers_of(change) | {caseless(each) for each in authors if each}
+
+
 class LandedWork(Struct, frozen=True, gc=False):
     """A change in main's history, or a commit that was pushed from outside."""
 
     change: int | None
     commit: str
-    # Main's commits around its landing. The changes that one pass carried share these.
+    # Main was at these commits before and after its landing. The changes that one pass carried share them.
     before: str
     after: str
 
 
 class Probe(Struct, frozen=True, omit_defaults=True, gc=False):
-    """A failed change on an earlier main. See `bisection`."""
+    """How to merge a failed change onto an earlier main, for the search for its partner or for its appeal."""
 
     point: int
-    # A commit of main, and the commits of the next landing that are merged before the change.
+    # The change is merged onto this commit of main, after the `carried` commits of the next landing.
     onto: str
     carried: tuple[str, ...] = ()
-    # A commit whose tests it runs too, though its tree lacks it.
+    # The build runs this commit's tests too, though its tree lacks that commit.
     also_selects: str | None = None
     # It leaves the failed change out, as a control.
     is_bare: bool = False
@@ -295,29 +363,31 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     parent: int | None
     change: int | None
     depth: int
-    # None until it is assembled.
+    # It has no tree until it has been merged.
     tree: str | None = None
-    # Why it can't be assembled, with the paths that conflict. One that the host has refused keeps its tree.
+    # This says why it can't be merged, and the next two which paths and changes conflict. One that the host
+    # has refused keeps its tree.
     broken: Literal["conflict", "parent", "refused", "jobs_file"] | None = None
     conflicts: tuple[str, ...] = ()
     rivals: tuple[int, ...] = ()
-    # As in the records `Conflicted` and `Refused`.
+    # The records `Conflicted` and `Refused` give this note.
     note: str = ""
-    # Why it can no longer become main, or decide anything. Empty while it can.
+    # This says why it can no longer become main, or decide anything. It is empty while it can.
     void: str = ""
     # It was main, or was carried into it.
     landed: bool = False
-    # Set if it is merged this way, and not on top of its parent. It is then void from the start.
+    # If this is set, it is merged that way and not on top of its parent. It is then void from the start.
     probe: Probe | None = None
-    # By change id.
+    # Each change's id maps to the candidate that adds that change to this one.
     children: dict[int, int] = field(default_factory=dict)
-    # How many in the state have it as their parent. A void child may have lost its place in `children`.
+    # So many candidates have it as their parent. A void child may have lost its place in `children`.
     branches: int = 0
-    # How many times the learnt limit for hangs its builds get.
+    # Its builds get so many times the learnt limit for hangs.
     patience: int = 1
-    # Under `repo.jobs_file`: the digest of the jobs in its tree, which is a guess until it is assembled.
+    # Under `repo.jobs_file`, this is the digest of the jobs in its tree. It is a guess until the merge.
     jobs: str = ""
-    # If its change edits them: its parent's digest, and whether an admin has waived those. See `job_edits`.
+    # If its change edits the jobs, it must pass its parent's too, unless an admin waives them. See
+    # `job_edits`.
     replaces: str = ""
     is_waived: bool = False
     builds: list[int] = field(default_factory=list)
@@ -333,13 +403,13 @@ class Focus(Struct, frozen=True, omit_defaults=True, gc=False):
 class LabelLimit(Struct, frozen=True, gc=False):
     """What is left of a pool if its jobs need labels."""
 
-    # Those that can run some job.
+    # So many workers can run some job.
     workers: int
-    # How many whole builds can run at once.
+    # So many whole builds can run at once.
     builds: int
-    # If none can: what is lacking, in words.
+    # If none can, this says in words what is lacking.
     shortage: str
-    # Its gate's part of a pool that several share, if that is less than all.
+    # This is set if several gates share the pool, and this gate's part is less than all.
     most_builds: int | None = None
 
     def for_jobs(self, jobs: Sequence[Job]) -> "LabelLimit":
@@ -370,29 +440,30 @@ class LostShard(Struct, frozen=True, gc=False):
 class ShardResult(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     shard: int
     worker: str
-    # The tree hash that the worker verified and ran.
+    # The worker verified that it ran this tree.
     tree: str
     outcome: Outcome
-    # How long the job had run, by the worker's monotonic clock.
+    # The job ran for so long, by the worker's monotonic clock.
     seconds: float
     test: str | None = None
-    # The end of the log, for a shard that did not pass.
+    # A shard that did not pass keeps the end of its log.
     excerpt: str = ""
-    # Seconds without output: the longest stretch of a pass, or the last of a timeout by the learnt limit.
+    # A pass notes its longest stretch without output, in seconds. A job that was stopped as hung notes its
+    # last.
     silence: float | None = None
-    # Those of the tests that it was asked for which the job says that it ran, and saw pass.
+    # The job was asked for these tests by name, and says that it ran them and saw them pass.
     confirmed: tuple[str, ...] = ()
-    # Of a timeout, since format 6: all shards of its job, any of which may run the quiet test on main.
+    # A timeout lists all shards of its job, since any of them may run the quiet test on main.
     job_shards: tuple[int, ...] = ()
-    # The epoch of the last leader that found its job still running, if that was not the one that started it.
+    # If a later leader found the job still running, this is that leader's epoch.
     greeted_by: int = 0
-    # The quarantined tests that the job saw pass, and fail, as places in the list that it was given.
+    # The job saw these quarantined tests pass, and these fail. Each is a place in the list that it was given.
     quarantined_passes: tuple[int, ...] = ()
     quarantined_failures: tuple[int, ...] = ()
 
     @property
     def cause(self) -> str:
-        """Of a failure: the test, which may be "", or `HUNG`."""
+        """The test that failed, which is "" if the job named none, or else `HUNG`."""
         return HUNG if self.outcome == "timeout" else self.test or ""
 
 
@@ -400,9 +471,9 @@ class Symptom(Struct, frozen=True, gc=False):
     """A sign of trouble in a shard that is still running. It is a hint: only the shard's result decides."""
 
     shard: int
-    # How long the job had run, by the worker's monotonic clock.
+    # The job had run for so long, by the worker's monotonic clock.
     seconds: float
-    # The test that the job reported as failed. None if the job has instead been silent for unusually long.
+    # The job reported this test as failed. With None, the job has instead been silent for unusually long.
     test: str | None
 
 
@@ -410,40 +481,42 @@ _LIVE = frozenset({"waiting", "running"})
 
 
 class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
+    """One attempt to test one candidate."""
+
     id: int
     kind: BuildKind
     candidate: int
     change: int | None
-    # The commit of main that its job compares the tree with, and that commit's depth. See `diffs`.
+    # Its job compares the tree with this commit of main, which has that depth. See `diffs`.
     base: str
     base_depth: int
     job: str
-    # How many the job definitions have.
+    # The job definitions have so many shards in all.
     shards: int
-    # The shards that it runs, in order, if it leaves any shard or test out. So a short run always has them.
+    # If it leaves any shard or test out, it runs these shards, in order. So a short run always has them.
     only: tuple[int, ...] = ()
-    # Those of them that its diff does not call for, once it `is_scoped`. See `scopes`.
+    # Once it `is_scoped`, it skips these shards, since its diff does not call for them. See `scopes`.
     skipped: tuple[int, ...] = ()
     is_scoped: bool = False
     focus: Focus | None = None
-    # Whether its first failed shard stops the others.
+    # If this is set, its first failed shard stops the others.
     fail_fast: bool = True
     # A lower one is served first.
     priority: int = 0
     why: str = ""
     purpose: Purpose = "queue"
-    # A build of an appeal that runs as a build of main does, with caches of results off.
+    # Some builds of an appeal run as a build of main does, with caches of results off.
     is_uncached: bool = False
     # It was running when its suspect failed, and goes on for the proof of that pending verdict.
     is_kept: bool = False
-    # The version of its list of quarantined tests, and those that it does not excuse. See `quarantine.lists`.
+    # It has this version of the list of quarantined tests, but for those that are withheld. See `quarantine`.
     quarantine: str = ""
     withheld: tuple[Withheld, ...] = ()
     # A control runs the tests of this change.
     subject: int | None = None
-    # For the purpose `other_jobs`: the chain build that can't pass without it.
+    # If its purpose is `other_jobs`, it is the companion of this chain build, which can't pass without it.
     beside: int | None = None
-    # Of that chain build: a test may have failed in such a companion.
+    # The chain build notes here that a test may have failed in its companion.
     companion_may_have_failed: bool = False
     # A red main or an outage explains whatever fails in it. It blames nobody, and shows no flake.
     excused: bool = False
@@ -455,41 +528,42 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     flaked: bool = False
     planned_at: float
     state: BuildState = "waiting"
-    # Which try at its tree this is, from 1. Set once the tree is known.
+    # It is this try at its tree, counted from 1. That is 0 until the tree is known.
     attempt: int = 0
-    # When the last of its shards was started: a shard that is moved puts this off.
+    # The last of its shards was started then, so a shard that is moved puts this off.
     started_at: float | None = None
-    # The index of the record that started it: an order that no clock can upset.
+    # Proofs go by the index of the record that started it, since no clock can upset that order.
     started_index: int = 0
-    # One for each of `shard_numbers`.
+    # It has one seat for each of `shard_numbers`.
     seats: tuple[Seat, ...] = ()
-    # Set if it was started on a team's own CI.
+    # This is set if it was started on a team's own CI.
     ci: CiRun | None = None
     lost_shards: tuple[LostShard, ...] = ()
-    # By shard, for those whose job was slow to begin: when it did. None while it is still preparing.
+    # Each shard whose job was slow to begin has the time at which it did, or None while it is preparing.
     began: dict[int, float | None] = field(default_factory=dict)
     results: list[ShardResult] = field(default_factory=list)
     symptoms: list[Symptom] = field(default_factory=list)
-    # For each test that it has named as failed: the index of the record that first did.
+    # Each test that it has named as failed maps to the index of the record that first did.
     named_at: dict[str, int] = field(default_factory=dict)
-    # The same for a failure of any kind but a timeout, and for an unusual silence or a timeout.
+    # These are the first records to tell of a failure other than a timeout, and of a long silence or a
+    # timeout.
     failed_index: int = 0
     silent_index: int = 0
     ended_at: float | None = None
     ended_index: int = 0
-    # The epochs of the leaders by whose clocks it was planned and ended. 0 if that is not known.
+    # It was planned and ended by the clocks of the leaders of these epochs. Each is 0 if that is not known.
     planned_in: int = 0
     ended_in: int = 0
     reason: Reason | None = None
-    # Why it was cancelled or lost, or could not be assembled.
+    # The note says why it was cancelled or lost, or could not be merged.
     note: str = ""
-    # The machine that went away under it.
+    # This machine went away under it.
     lost_machine: str | None = None
-    # The machine that could not check its tree out, or on which its job destroyed its own run.
+    # This machine could not check its tree out, or its job destroyed its own run there.
     aborted_on: str | None = None
-    # It was lost to an error that may stand for a failure which its worker doubts, as beside a full disk.
+    # It was lost to an error that may hide a failure, as when a job fails beside a full disk.
     by_error: bool = False
-    # How many machines had by then aborted this tree and gone on to pass another.
+    # So many machines had by then aborted this tree, and gone on to pass another.
     proven_machines: int = field(default=0, name="witnesses")
 
     @property
@@ -501,14 +575,16 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
         return self.state in _LIVE and not (self.results and self.failure)
 
     @property
-    def binds(self) -> bool:
+    def has_failed_a_test(self) -> bool:
         """Whether a test has failed in it, though it may not have ended."""
         return self.failure is not None or any(symptom.test for symptom in self.symptoms)
 
     @property
     def may_have_failed(self) -> bool:
-        """A failing test may also be what broke it off."""
-        return self.binds or bool(self.aborted_on) or self.by_error or self.companion_may_have_failed
+        """Whether a test has failed in it, or may be what broke it off."""
+        return (
+            self.has_failed_a_test or bool(self.aborted_on) or self.by_error or self.companion_may_have_failed
+        )
 
     @property
     def may_select(self) -> bool:
@@ -522,17 +598,17 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
 
     @property
     def is_spare(self) -> bool:
-        """It builds a change that has failed, and gives its workers up to any other build."""
+        """Whether it builds a change that has failed, and so gives its workers up to any other build."""
         return self.purpose == "partner" or self.is_of_appeal
 
     @property
-    def is_aside(self) -> bool:
-        """It is the run of a side build. See `core.sides`."""
+    def is_side_build(self) -> bool:
+        """Whether it is the run of a side build."""
         return self.purpose in ("try", "advice")
 
     @property
     def is_of_appeal(self) -> bool:
-        """It tests a verdict again: on the failed tree, or for a `proof_control` on the main of that time."""
+        """Whether it tests a verdict again: on the failed tree, or as a control on the main of that time."""
         return self.purpose in ("rebuild", "proof", "proof_control")
 
     @property
@@ -544,7 +620,7 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
 
     @property
     def is_of_ladder(self) -> bool:
-        """Only in formats 5 and 6."""
+        """Whether release 0.5.0 or 0.6.0 planned it for a kind of proof that is gone."""
         return self.purpose in ("ladder", "sentry")
 
     @property
@@ -556,14 +632,13 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
         return test not in self.named_at and any(test in result.confirmed for result in self.results)
 
     def told_of(self, cause: str) -> int:
-        """The record that first told of this test's failure, of `HUNG`, or with "" of any other. Else 0."""
-        return (
-            self.silent_index
-            if cause == HUNG
-            else self.named_at.get(cause, 0)
-            if cause
-            else self.failed_index
-        )
+        """The index of the record that first told of that cause of failure, or 0 if none has.
+
+        The cause is a test, `HUNG`, or "" for any failure but a timeout.
+        """
+        if cause == HUNG:
+            return self.silent_index
+        return self.named_at.get(cause, 0) if cause else self.failed_index
 
     def failed_like(self, other: "Build") -> bool:
         """Whether both failed the same test first, or both named none and failed after about as long."""
@@ -572,21 +647,6 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
             return False
         sooner, later = sorted((one.seconds, another.seconds))
         return bool(one.cause) or later <= 2 * sooner + 1
-
-    def sign_of(self, cause: str) -> tuple[float, int]:
-        """After how many seconds that showed, and in which shard. Infinite if it has not."""
-        symptoms = ((each.seconds, each.shard, each.test or HUNG) for each in self.symptoms)
-        failed = (each for each in self.results if each.outcome != "passed")
-        # A job may fail a test, and then hang.
-        results = (
-            (each.seconds, each.shard, sign)
-            for each in failed
-            for sign in (each.cause, each.test or each.cause)
-        )
-        alike = (
-            each[:2] for each in (*symptoms, *results) if each[2] == cause or (not cause and each[2] != HUNG)
-        )
-        return min(alike, default=(math.inf, 0))
 
     @property
     def seconds(self) -> float:
@@ -601,7 +661,7 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
 
     @property
     def owed_shards(self) -> tuple[tuple[str, int], ...]:
-        """As in `PassesOwed`."""
+        """The shard that failed, in the form of `PassesOwed.shards`, if jobs have `paths`."""
         return ((self.job, self.failure.shard),) if self.is_scoped and self.failure else ()
 
     def runs_jobs_of(self, other: "Build") -> bool:
@@ -658,7 +718,10 @@ class Step(Struct, frozen=True, gc=False):
 
 
 class Rejection(Struct, frozen=True, gc=False):
-    """A verdict that counts only if its push happens. The record `Rejected` explains the fields."""
+    """A verdict that is yet to be recorded. In a landing, it counts only if that push happens.
+
+    The record `Rejected` explains the fields.
+    """
 
     change: int
     build: int
@@ -689,14 +752,14 @@ class Landing(Struct, frozen=True, omit_defaults=True, gc=False):
 
     id: str
     base: str
-    # Empty only if the host refuses the first change. Git checks the lease on main only if main moves, so
-    # a sequel then has a step.
+    # There are no steps only if the host refuses the first change. Git checks the lease on main only if main
+    # moves, so a sequel then has a step.
     steps: tuple[Step, ...]
     sequels: tuple[Sequel, ...] = ()
 
     @property
     def parts(self) -> list[Step | Rejection]:
-        """In the queue's order."""
+        """Its steps and its rejections, in the queue's order."""
         return [*self.steps, *(part for each in self.sequels for part in each.rejections + each.steps)]
 
     @property
@@ -705,16 +768,16 @@ class Landing(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def lone_step(self) -> Step | None:
-        """Set if the push ends with its first commit, and so can't be made smaller by leaving parts out."""
+        """Its first step, if the push ends with that, and so can't be made smaller by leaving parts out."""
         return first if (first := self.all_steps[0]) == self.parts[-1] else None
 
     @property
     def changes(self) -> list[int]:
-        """All that it ends."""
+        """All the changes that it ends."""
         return [id for part in self.parts for id in part.changes]
 
 
-class Confirmed(Struct, frozen=True, gc=False):
+class ConfirmedPush(Struct, frozen=True, gc=False):
     """The sequels of a push that has happened, with one commit for each of their steps."""
 
     landing: str
@@ -728,7 +791,7 @@ class Ending(Struct, frozen=True, omit_defaults=True):
 
     change: Change
     build: Build | None = None
-    # What the build takes from its candidate. The changes ahead are runs of ids, as first and last.
+    # The build takes these from its candidate. The changes ahead are runs of ids, each a first and a last.
     tree: str | None = None
     conflicts: tuple[str, ...] = ()
     ahead_runs: tuple[tuple[int, int], ...] = ()

@@ -7,7 +7,8 @@ from msgspec.structs import asdict
 
 from tollgate.core.model import Outcome, ShardResult
 
-# The tree or its job, the worker's machine, a server behind that, or nobody: another job was in the way.
+# A loss is the fault of the tree or its job, of the worker's machine, or of a server behind that. It is
+# nobody's if another job was in the way.
 Fault = Literal["tree", "machine", "server", "nobody"]
 
 
@@ -54,7 +55,7 @@ class Lost(_Tagged, frozen=True, kw_only=True):
 
     fault: Fault
     why: str
-    # If it is nobody's fault: the precautions that later builds must have.
+    # If it is nobody's fault, later builds must take these precautions.
     needs: tuple[str, ...] = ()
 
 

@@ -2,40 +2,50 @@
 
 from collections.abc import Collection, Sequence
 from itertools import takewhile
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from tollgate.base.config import Config
-from tollgate.core import diffs, rules
 from tollgate.core import records as r
+from tollgate.core import rules
 from tollgate.core.effects import Assemble
-from tollgate.core.hand_merges import HandMerges
-from tollgate.core.landings import Landings, explain
+from tollgate.core.landing.landings import HandMerges, Landings, explain
+from tollgate.core.landing.refusals import Refusals
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.model import FIRST, Build, BuildKind, Candidate, Change, Focus, Purpose
-from tollgate.core.pauses import Pauses
-from tollgate.core.refusals import Refusals
-from tollgate.core.state_view import StateView
-from tollgate.core.verdicts import controls
-from tollgate.core.verdicts.control_planner import ControlPlanner
-from tollgate.core.verdicts.forecast import Lengths
-from tollgate.core.verdicts.order import Order
-from tollgate.core.verdicts.proof import untried_machine
-from tollgate.core.verdicts.short import ShortRule
-from tollgate.core.verdicts.short_starts import ShortStarts, Starts
-from tollgate.core.verdicts.trial import PROMPT_TRIES, Needs, Trial
+from tollgate.core.pausing.pauses import Pauses
+from tollgate.core.proof import controls
+from tollgate.core.proof.control_planner import ControlPlanner
+from tollgate.core.proof.early_planner import ShortRulePlanner, Starts
+from tollgate.core.proof.early_verdict import ShortRule
+from tollgate.core.proof.forecast import Lengths
+from tollgate.core.proof.four_steps import Proof
+from tollgate.core.proof.full_planner import PROMPT_TRIES, FullProofPlanner, Needs
+from tollgate.core.proof.full_proof import untried_machine
+from tollgate.core.selection import diffs
+from tollgate.core.views import StateView
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
-RECORDS_PER_PASS = 1000
+RECORDS_PER_PLAN = 1000
 # The full proof of a suspect that holds up more changes than this does not wait for its first control.
 HURRY_FROM = 16
-# It also starts spare builds, while more than one in so many workers is free.
+# The full proof also starts spare builds, while more than one in so many workers is free.
 SPARES_FROM = 10
 # In a pool of fewer builds, three hangs in turn end sooner than six side by side.
 SIDE_BY_SIDE_FROM = 3
-# With so many queued, the first change's trial rests while it has no news, for at most this share of a run.
+# With so many queued, the first change's proof is planned only on news, or after this share of a run.
 RESTS_FROM, LONGEST_REST = 128, 0.03
 DECIDES = "It is expected to fail, and this build decides it"
+
+
+class _PutOff(NamedTuple):
+    """A call of `Planner.suspect` that is to be repeated when it is `due`."""
+
+    due: float
+    priority: int
+    copies: int | None
+    is_likely: bool
 
 
 class Planner:
@@ -48,26 +58,27 @@ class Planner:
         self._ledger, self._pauses = ledger, pauses
         # A team's own CI counts as one machine, and may not stop a run that the gate has cancelled.
         self._may_be_early = not (config.queue.confirm_first or config.ci)
-        # The core's own. A policy has `suspect`.
+        # Only the core starts controls. A policy calls `suspect` instead.
         self.controls = ControlPlanner(ledger, pauses)
         self.hand_merges = HandMerges(ledger, has_forge=bool(config.forge))
         self._lengths = Lengths()
-        self._pass_began = 0
+        self._plan_began = 0
         self.refusals = Refusals(ledger, pauses)
         self._landings = Landings(config, ledger, pauses, self.hand_merges, self.refusals)
-        # By candidate: when to call `suspect` again, and with which priority and copies.
-        self._put_off: dict[int, tuple[float, int, int | None, bool]] = {}
-        # What the first change's trial was last worked out for, when, and until when that holds.
+        # Each suspect's candidate maps to the call of `suspect` that is due next.
+        self._put_off: dict[int, _PutOff] = {}
+        # It has the circumstances in which the first change's proof was last planned, when that was, and when
+        # it is next due if they stay the same.
         self._head_rest: tuple[tuple[int, ...], float, float] = ((), 0.0, 0.0)
 
     def follow_jobs(self, of_main: Config) -> None:
         self.shards = of_main.shards
-        # Those whose jobs are expected to honour a `Focus`.
+        # The jobs of these shards are expected to honour a `Focus`.
         self.focusing_shards = of_main.focusing_shards
 
-    def begin_pass(self, *, main_is_fresh: bool) -> None:
-        self._pass_began = self._state.index
-        self._landings.begin_pass(main_is_fresh=main_is_fresh)
+    def begin_planning(self, *, main_is_fresh: bool) -> None:
+        self._plan_began = self._state.index
+        self._landings.begin_planning(main_is_fresh=main_is_fresh)
 
     @property
     def now(self) -> float:
@@ -75,17 +86,17 @@ class Planner:
 
     @property
     def spent(self) -> bool:
-        """Stop planning: another pass follows at once."""
-        return self._state.index - self._pass_began >= RECORDS_PER_PASS
+        """Whether the policy has written enough for now. It should stop, and is called again at once."""
+        return self._state.index - self._plan_began >= RECORDS_PER_PLAN
 
     @property
     def verdict_is_near(self) -> bool:
-        """A rejection waits only for the origin's main to be read."""
+        """Whether a rejection waits only for the origin's main to be read."""
         return self._landings.is_reading_main
 
     @property
     def waiting_places(self) -> int:
-        """So many changes at the front may not end until a later one passes. A window begins behind them."""
+        """How many changes at the front may not end until a later one passes. A window begins behind them."""
         state = self._state
         if state.refused_front:
             on_main = (state.child(state.root, id) for id in state.queue)
@@ -100,8 +111,8 @@ class Planner:
         return self._pauses.workers // self.shards
 
     @property
-    def bar(self) -> rules.Bar:
-        return rules.Bar(self._pauses.machines, self.capacity, self.now, self._may_be_early)
+    def verdict_context(self) -> rules.VerdictContext:
+        return rules.VerdictContext(self._pauses.machines, self.capacity, self.now, self._may_be_early)
 
     @property
     def free_workers(self) -> int:
@@ -121,7 +132,7 @@ class Planner:
     @fatal_errors
     def is_proven(self, candidate: Candidate) -> bool:
         """Whether it has all that a verdict needs. If not, `suspect` will start one more build of it."""
-        return rules.verdict(self._state, candidate, self.bar) is not None
+        return rules.verdict(self._state, candidate, self.verdict_context) is not None
 
     @property
     def is_large(self) -> bool:
@@ -224,11 +235,11 @@ class Planner:
             if build.priority > priority:
                 self.prioritize(build, priority)
         starts = self._start_for_short_rule(candidate, priority, copies or 1, is_likely=is_likely)
-        order = Order.of(state, candidate)
-        is_early = rules.may_fail_early(state, candidate, self.bar) and (
-            bool(starts) if self.is_large else self._has_no_doubt(order)
+        proof = Proof.of(state, candidate)
+        is_early = rules.may_fail_early(state, candidate, self.verdict_context) and (
+            bool(starts) if self.is_large else self._expects_four_steps(proof)
         )
-        needs = self._needs(candidate, Trial(order, failed, self.now), is_early=is_early)
+        needs = self._needs(candidate, FullProofPlanner(proof, failed, self.now), is_early=is_early)
         asked = copies
         if needs.next_round_at or (is_early and self.is_large):
             # The copies of one round would count once.
@@ -239,15 +250,15 @@ class Planner:
         if not needs.controls_first:
             due = self._start_controls(candidate, needs, priority, copies)
         if due := min(filter(None, [due, needs.next_round_at, starts and starts.wake_at]), default=None):
-            self._put_off[candidate.id] = (due, priority, asked, is_likely)
+            self._put_off[candidate.id] = _PutOff(due, priority, asked, is_likely)
         return due
 
     def suspect_head(self, head: Candidate) -> float | None:
-        """`suspect`, for every step. A long queue has so many that it waits for news of that change."""
+        """Calls `suspect` for the first change at every step, or in a long queue only on news of it."""
         state, ledger = self._state, self._ledger
-        if len(state.queue) < RESTS_FROM or state.doubt.failing:
+        if len(state.queue) < RESTS_FROM or state.main_trouble.failing:
             return self.suspect(head, FIRST)
-        circumstances = (head.id, state.excused, state.blame_from)
+        circumstances = (head.id, state.excused_count, state.blame_from)
         seen, since, until = self._head_rest
         if not (ledger.quiet_change == head.change and seen == circumstances and since <= self.now < until):
             ledger.quiet_change, until = head.change, self.now + LONGEST_REST * state.trend.median_run_seconds
@@ -258,46 +269,51 @@ class Planner:
     def _start_for_short_rule(
         self, suspect: Candidate, priority: int, copies: int, *, is_likely: bool
     ) -> Starts | None:
-        """Its builds count towards the full proof too, so they also start if that must come first."""
+        """In a large pool, starts what the short rule lacks. Returns None if that rule can't apply.
+
+        Those builds count towards the full proof too, so they also start if that must come first.
+        """
         state = self._state
         if not self.is_large:
             return None
-        order = Order.of(state, suspect)
-        rule = ShortRule(order, self.now)
+        proof = Proof.of(state, suspect)
+        rule = ShortRule(proof, self.now)
         # A second try at a hang would cost a whole limit.
-        is_likely = is_likely or any(each.reason == "timeout" for each in order.failures)
-        if not (is_likely or len(order.failures) >= PROMPT_TRIES) or rule.is_vetoed:
+        is_likely = is_likely or any(each.reason == "timeout" for each in proof.failures)
+        if not (is_likely or len(proof.failures) >= PROMPT_TRIES) or rule.is_vetoed:
             return None
         change = state.changes[suspect.change or 0]
-        starts = ShortStarts(order, self.now, copies - 1, change, self._lengths).starts()
+        starts = ShortRulePlanner(proof, self.now, copies - 1, change, self._lengths).starts()
         for _ in range(starts.builds):
             self.start(suspect, "chain", priority, DECIDES)
         if starts.controls:
             self.controls.start_round(suspect, priority, starts.controls)
         return starts
 
-    def _has_no_doubt(self, order: Order) -> bool:
-        if not order.failures or (order.passed_controls and untried_machine(order)):
+    def _expects_four_steps(self, proof: Proof) -> bool:
+        """Whether a small pool can expect an early verdict, since nothing hints at other trouble."""
+        if not proof.failures or (proof.passed_controls and untried_machine(proof)):
             return False
-        return not ShortRule(order, self.now).sees_trouble
+        return not ShortRule(proof, self.now).sees_trouble
 
-    def _needs(self, suspect: Candidate, trial: Trial, *, is_early: bool) -> Needs:
-        """For the full proof. If that is expected to follow the verdict, nothing is spent on haste."""
-        is_cramped = self.capacity < SIDE_BY_SIDE_FROM
+    def _needs(self, suspect: Candidate, full_planner: FullProofPlanner, *, is_early: bool) -> Needs:
+        """What the full proof needs. If that is expected to follow the verdict, nothing is spent on haste."""
+        is_tiny_pool = self.capacity < SIDE_BY_SIDE_FROM
         if is_early and not self.is_large:
-            return trial.needs_for_four_steps(is_cramped=is_cramped)
+            return full_planner.needs_for_four_steps(is_tiny_pool=is_tiny_pool)
         in_a_hurry = not is_early and (self.is_large or self.controls.holds_up(suspect) > HURRY_FROM)
-        return trial.needs(
+        return full_planner.needs(
             in_a_hurry=in_a_hurry,
-            has_copies=in_a_hurry and self.is_large and trial.has_failed_again,
+            has_copies=in_a_hurry and self.is_large and full_planner.has_failed_again,
             has_room=self.room > self.capacity // SPARES_FROM,
-            is_cramped=is_cramped,
+            is_tiny_pool=is_tiny_pool,
             is_patient=is_early,
         )
 
     def _start_controls(
         self, candidate: Candidate, needs: Needs, priority: int, copies: int | None
     ) -> float | None:
+        """Starts the controls that are lacking, or returns when to ask again."""
         wanted = needs.controls and max(needs.controls, copies or 1)
         if needs.serving >= wanted:
             return None
@@ -324,12 +340,12 @@ class Planner:
                     self.suspect(candidate, priority, copies, is_likely=is_likely)
                     # A policy that still finds it likely says so again.
                     if again := self._put_off.get(id):
-                        self._put_off[id] = (*again[:3], False)
-        return min((due for due, *_ in self._put_off.values()), default=None)
+                        self._put_off[id] = again._replace(is_likely=False)
+        return min((each.due for each in self._put_off.values()), default=None)
 
     @fatal_errors
     def cancel(self, build: Build, why: str) -> None:
-        """The proof of a pending verdict is the core's own, so a build that it has kept goes on."""
+        """Cancels a build, unless the core has kept it for the proof of a pending verdict."""
         if build.live and not build.is_kept:
             self._ledger.cancel(build, why)
 
@@ -353,15 +369,15 @@ class Planner:
         Each pass lands on top of the last. A failure behind one fails its change. The push may stop short.
         It may begin with a failure only if that has the reason `refused`, which `reject` does not take.
         """
-        return self._landings.begin(builds, self.max_carry, self.bar)
+        return self._landings.begin(builds, self.max_carry, self.verdict_context)
 
     @fatal_errors
     def reject(self, build: Build) -> bool:
         """Fails the head of the queue, of which this is a failure. False: not now, so propose it again.
 
-        The deciding build may be another one: see `proof`.
+        The verdict may cite another of its failures as the deciding build. `rules.verdict` chooses that.
         """
-        return self._landings.reject_head(build, self.bar)
+        return self._landings.reject_head(build, self.verdict_context)
 
     @fatal_errors
     def explain(self, change: Change, because_of: Sequence[int], evidence: Sequence[str]) -> None:

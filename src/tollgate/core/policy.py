@@ -7,9 +7,9 @@ from tollgate.base.config import Config
 from tollgate.core.model import Build, Change
 from tollgate.core.planner import Planner
 from tollgate.core.records import Record
-from tollgate.core.state_view import StateView
+from tollgate.core.views import StateView
 
-# Plain JSON, a few kilobytes at most.
+# A memory is plain JSON, of a few kilobytes at most.
 Memory = dict[str, Any]
 
 

@@ -25,12 +25,12 @@ from tollgate.core.model import (
     Symptom,
     Waiver,
 )
-from tollgate.core.old_ladders import Cited, Setback, Setup, Witness
 from tollgate.core.quarantine.model import QuarantinedTest, Withheld
-from tollgate.core.sides.model import SideEnding, SideReason, SideRequest
+from tollgate.core.side_builds.model import SideEnding, SideReason, SideRequest
 from tollgate.core.thresholds import Thresholds
 
-# Of records, snapshots and archive rows. Raise it, with a migration, when an old one would be misread.
+# This is the format of records, snapshots and archive rows. Raise it, with a step in `migrate`, when an old
+# one would be misread.
 FORMAT = 7
 
 
@@ -39,7 +39,7 @@ def _snake_case(name: str) -> str:
 
 
 class Fact(Struct, frozen=True, tag_field="type", tag=_snake_case, gc=False):
-    # The leader's wall clock. It is for people and estimates: no promise rests on it.
+    # This is the leader's wall clock. It is for people and for estimates, and no promise rests on it.
     at: float
 
 
@@ -60,16 +60,16 @@ class Configured(Fact, frozen=True):
     job: str
     shards: int
     merge_method: str
-    # The candidate that stands for main from now on.
+    # This candidate stands for main from now on.
     root: int
     # Every job declares that each build really runs every test.
     runs_all_tests: bool = False
-    # The shards whose jobs have `rerun_lost_shards`.
+    # The jobs of these shards have `rerun_lost_shards`.
     movable_shards: tuple[int, ...] = ()
     # Some job declares `selects_tests`, and some job declares neither. See `diffs`.
     selects_tests: bool = False
     shows_every_file: bool = False
-    # Under `repo.jobs_file`: its path, the digest of the server's rules for it, and main's jobs, if any.
+    # Under `repo.jobs_file`, these are its path, the digest of the server's rules for it, and main's jobs.
     jobs_file: str = ""
     job_rules: str = ""
     jobs: JobSet | None = None
@@ -82,13 +82,13 @@ class JobsDefined(Fact, frozen=True):
 
 
 class JobsForgotten(Fact, frozen=True):
-    """No build runs these any more."""
+    """No build runs the jobs with these digests any more."""
 
     digests: tuple[str, ...]
 
 
 class Waived(Fact, frozen=True):
-    """It holds for that change's commit, under any approval, until main's jobs are others."""
+    """An admin has waived main's jobs for that change's commit, under any approval, until they change."""
 
     change: int
     commit: str
@@ -101,7 +101,7 @@ class MainMoved(Fact, frozen=True):
     commit: str
     tree: str
     root: int
-    # Only before format 4: what queued changes cover now, where that differs.
+    # Only old records have this. It says what queued changes cover from now on.
     covers: dict[int, tuple[str, ...]] = {}
 
 
@@ -116,7 +116,7 @@ class Restored(Fact, frozen=True):
 
     next_change: int
     next_build: int
-    # The first record that the old copy lacked. From there on, events' indexes are higher by `skipped`.
+    # The backup lacked the records from this one on. Their events' indexes are higher by `skipped`.
     first_new: int = 0
     skipped: int = 0
     # The store was a new one, and adopts another gate's record.
@@ -135,9 +135,9 @@ class Recovered(Fact, frozen=True):
 class CaughtUp(Fact, frozen=True):
     """What the origin knew of the lost records is on record again."""
 
-    # The last commit that those records put on main.
+    # Those records last put this commit on main.
     landed: str | None = None
-    # Queued changes with neither a pin nor an ending. They may have been withdrawn.
+    # These queued changes have neither a pin nor an ending, so they may have been withdrawn.
     untraced: tuple[int, ...] = ()
 
 
@@ -145,19 +145,19 @@ class EndingsSaved(Fact, frozen=True):
     """These endings may be shown: the origin has them, or the gate is in a dry run."""
 
     changes: tuple[int, ...]
-    # The origin's newest commit of endings. Empty unless that is known to lead to all the earlier ones.
+    # This is the origin's newest commit of endings, if that is known to lead to all the earlier ones.
     newest: str = ""
-    # The same, whether or not that is known.
+    # This is the same commit, whether or not that is known.
     last: str = ""
 
 
 class Approved(Fact, frozen=True, omit_defaults=True):
     approval: Approval
-    # When it was given, if a restore has brought it back.
+    # If a restore has brought the approval back, it was first given then.
     first_at: float | None = None
-    # The time in its pin, which is all that a restore would know.
+    # Its pin has this time, which is all that a restore would know.
     pinned_at: float | None = None
-    # The passes by which it overturns the verdict on its `retry_of`. One that follows its parents has none.
+    # These passes overturn the verdict on its `retry_of`. A change that follows its parents back has none.
     overturns: tuple[int, ...] = ()
 
 
@@ -170,12 +170,12 @@ class KeyAdded(Fact, frozen=True):
 
 
 class Promoted(Fact, frozen=True):
-    """These go to the front, in this order."""
+    """These changes go to the front, in this order."""
 
     changes: tuple[int, ...]
     urgent: bool
     by: str = ""
-    # Those of them that are urgent only as the parents of another.
+    # These among them are urgent only as the parents of another.
     taken_along: tuple[int, ...] = ()
 
 
@@ -195,26 +195,27 @@ class Arrived(Fact, frozen=True):
 
 
 class Rejected(Fact, frozen=True):
-    """The change has failed."""
+    """The change has failed. A verdict on tests cites its four steps, or else meets the short rule."""
 
     change: int
+    # This is the deciding build.
     build: int
-    # The origin's main, read for this verdict, or the commit just ahead of it in its push.
+    # This is the origin's main, read for this verdict, or else the commit just ahead of it in its push.
     main: str
-    # The build that passed without the change, after `first_failure` and before `build`.
+    # This build passed without the change, after `first_failure` and before `build`.
     control: int | None = None
     note: str = ""
     first_failure: int | None = None
-    # Another pass without the change, which ended after `build`.
+    # This one passed without the change too, and ended after `build`.
     last_control: int | None = None
-    # Only in formats 5 and 6, if a ladder proved it: the failure that followed `control`.
+    # Only releases 0.5.0 and 0.6.0 set this, if a ladder of other builds made up the proof.
     second_failure: int | None = None
-    # It rests on tests, and on whole builds' results alone. Before format 6 names and silences counted too.
+    # The verdict rests on tests, and only on the results of whole builds. That tells the audit to check them.
     whole_results: bool = False
     # The full proof is yet to be completed. An `Upheld`, or an overturn, follows.
     is_pending: bool = False
-    # Set if it rests on the short rule: the failures of its tree and the passed controls that meet that.
-    # It then has no `first_failure` or `last_control`, and `control` is the first of `controls`.
+    # If it rests on the short rule, these failures of its tree and these passed controls meet that. It then
+    # has no `first_failure` or `last_control`, and `control` is the first of `controls`.
     failures: tuple[int, ...] = ()
     controls: tuple[int, ...] = ()
 
@@ -236,32 +237,6 @@ class Lapsed(Fact, frozen=True):
     why: str
 
 
-class LadderOpened(Fact, frozen=True):
-    """Only in formats 5 and 6, as are the next three, and builds with the purpose `ladder` or `sentry`."""
-
-    candidate: int
-    setup: Setup
-
-
-class Witnessed(Fact, frozen=True):
-    """Only in format 5: the candidate's ladder could cite this pass."""
-
-    candidate: int
-    witness: Witness
-
-
-class Proved(Fact, frozen=True):
-    """The candidate's ladder is complete."""
-
-    candidate: int
-    cited: Cited
-
-
-class LadderClosed(Fact, frozen=True):
-    candidate: int
-    setback: Setback
-
-
 class Explained(Fact, frozen=True):
     """Why a change fails. It replaces any earlier explanation, and may come before or after the verdict."""
 
@@ -275,7 +250,7 @@ class Searched(Fact, frozen=True):
 
     change: int
     finding: str
-    # A build in which the commit passed alone.
+    # In this build, the commit passed alone.
     passed_alone: int | None
     is_final: bool
 
@@ -289,7 +264,7 @@ class Overturned(Fact, frozen=True):
     change: int
     passes: tuple[int, ...]
     no_return: str
-    # Only in a restore, which learns of a return from the change's ending.
+    # Only a restore sets this, since it learns of a return from the change's ending.
     retried_as: int | None = None
 
 
@@ -324,12 +299,13 @@ class Assembled(Fact, frozen=True, omit_defaults=True):
 
     candidate: int
     tree: str
-    # The digest of the jobs in that tree, if they are not its parent's, and whether it need not pass those.
+    # If the tree's jobs are not its parent's, this is their digest. A waived edit need not pass the parent's.
     jobs: str = ""
     is_waived: bool = False
 
 
-# Two in three records are these, and few readers care. `isinstance` and `match` are slow for a Struct.
+# Two in three records are of these types, and few readers care. `isinstance` and `match` are slow for a
+# Struct.
 OF_MERGES = frozenset({Extended, Assembled})
 
 
@@ -338,9 +314,9 @@ class Conflicted(Fact, frozen=True):
 
     candidate: int
     paths: tuple[str, ...]
-    # The changes, landed or ahead of it, that made the other side of the conflict.
+    # These changes, which have landed or are ahead of it, made the other side of the conflict.
     rivals: tuple[int, ...] = ()
-    # If git found no conflict: why the merge would not bring exactly what was approved.
+    # If git found no conflict, this says why the merge would not bring exactly what was approved.
     note: str = ""
     # It did merge, and `note` says what is wrong with its jobs file.
     breaks_jobs_file: bool = False
@@ -350,7 +326,7 @@ class Refused(Fact, frozen=True):
     """The host won't take the candidate, so those on top of it are void. Its change has not failed yet."""
 
     candidate: int
-    # The host's message.
+    # This is the host's message.
     note: str
 
 
@@ -368,6 +344,8 @@ class Voided(Fact, frozen=True):
 
 
 class Planned(Fact, frozen=True):
+    """A build is wanted. `Build` says what the fields mean."""
+
     build: int
     kind: BuildKind
     candidate: int
@@ -379,7 +357,7 @@ class Planned(Fact, frozen=True):
     why: str
     only: tuple[int, ...] = ()
     purpose: Purpose = "queue"
-    # How many changes have landed since `base`.
+    # So many changes have landed since `base`.
     landed_since: int = 0
     subject: int | None = None
     focus: Focus | UnsetType = UNSET
@@ -399,7 +377,7 @@ class TestsWithheld(Fact, frozen=True):
 class JobPaths(Struct, frozen=True, gc=False):
     name: str
     shards: int
-    # With none, it always runs.
+    # A job with no paths always runs.
     paths: tuple[str, ...]
 
 
@@ -426,7 +404,7 @@ class Prioritized(Fact, frozen=True):
 class Started(Fact, frozen=True, omit_defaults=True):
     build: int
     seats: tuple[Seat, ...]
-    # The commit that is about to be pushed for a team's own CI.
+    # For a team's own CI, this has the commit that is about to be pushed there.
     ci: CiRun | None = None
 
 
@@ -491,7 +469,7 @@ class Landed(Fact, frozen=True, omit_defaults=True):
     """The push has happened. The records of its sequels follow at once. See `landings`."""
 
     landing: str
-    # One for each of the landing's own steps, and then one for each step of its sequels.
+    # There is one commit for each of the landing's own steps, and a later one for each step of its sequels.
     commits: tuple[str, ...]
     later_commits: tuple[str, ...] = ()
 
@@ -501,7 +479,7 @@ class LandingCancelled(Fact, frozen=True):
     why: str
 
 
-# In place of a change's id: bare main.
+# This stands for main alone, in place of a change's id.
 MAIN = 0
 
 
@@ -515,14 +493,14 @@ class Paused(Fact, frozen=True):
     restored: bool = False
     # The host has lost merges that the gate could not put back.
     lost_merges: bool = False
-    # An admin's pause from the records that a restore lost.
+    # It is an admin's pause from the records that a restore lost.
     came_back: bool = False
-    # Whether it takes the place of any other of its kind. Before format 5 an admin's did too.
+    # If this is set, it takes the place of any other pause of its kind.
     replaces: bool = True
-    # The id and the time that it had in those records, or in its plan. Otherwise they are this event's.
+    # It had this id and this time in those records, or in its plan. Otherwise it gets this event's.
     first_id: int = 0
     first_at: float | None = None
-    # Set if it was planned.
+    # A pause has a start only if it was planned.
     start: float | None = None
     until: float | None = None
     key: str = ""
@@ -541,7 +519,7 @@ class PausePlanned(Fact, frozen=True):
     by: str
     start: float
     until: float | None
-    # As in `Paused`.
+    # These mean what they do in `Paused`.
     first_id: int = 0
     key: str = ""
 
@@ -555,9 +533,9 @@ class PauseCancelled(Fact, frozen=True):
 
 class Resumed(Fact, frozen=True):
     by: str = ""
-    # Before format 4 it named none, and ended all but a restore's pause that was not the newest.
+    # These kinds of pause have ended. An old record names none, and ends all but an earlier restore's pause.
     ended: tuple[PauseKind, ...] = ()
-    # The id of each. Before format 5 there was one pause of a kind.
+    # These are their ids. An old record has none, since there was then only one pause of each kind.
     ids: tuple[int, ...] = ()
     # Their `until` has come, so this is nobody's new order.
     expired: bool = False
@@ -578,7 +556,7 @@ class PauseChanged(Fact, frozen=True):
 
     reason: str | None
     kind: PauseKind | None = None
-    # One of each kind, in words, with the most pressing first. Not known before format 6.
+    # It has one pause of each kind, in words, with the most pressing first. Old records lack it.
     holding: tuple[Pause, ...] | None = None
 
 
@@ -627,7 +605,7 @@ class Learned(Fact, frozen=True):
 
 
 class Archived(Fact, frozen=True):
-    """These are in the archive now, and leave the state."""
+    """These changes and builds are in the archive now, and leave the state."""
 
     changes: tuple[int, ...]
     builds: tuple[int, ...]
@@ -646,7 +624,7 @@ class SidePlanned(Fact, frozen=True):
     base: str
     tree: str
     job: str
-    # The job of each shard.
+    # This names the job of each shard.
     shard_jobs: tuple[str, ...]
     priority: int
     edited_jobs: tuple[str, ...] = ()
@@ -687,6 +665,28 @@ class SideEnded(Fact, frozen=True):
     reason: SideReason | None = None
     note: str = ""
     conflicts: tuple[str, ...] = ()
+
+
+class _OfLadder(Fact, frozen=True):
+    """Releases 0.5.0 and 0.6.0 wrote these. They are still served as events, and change nothing."""
+
+    candidate: int
+
+
+class LadderOpened(_OfLadder, frozen=True):
+    setup: dict[str, Any]
+
+
+class Witnessed(_OfLadder, frozen=True):
+    witness: dict[str, Any]
+
+
+class Proved(_OfLadder, frozen=True):
+    cited: dict[str, Any]
+
+
+class LadderClosed(_OfLadder, frozen=True):
+    setback: str
 
 
 SideRecord = (

@@ -8,13 +8,12 @@ import msgspec
 from tollgate.base.errors import Conflict
 from tollgate.base.wording import moment
 from tollgate.core import records as r
-from tollgate.core import urgency
 from tollgate.core.appeals.returns import without_return
-from tollgate.core.id_lists import listed, not_named
+from tollgate.core.explain.id_lists import listed, not_named
+from tollgate.core.landing import urgency
 from tollgate.core.ledger import Ledger, fatal_errors
-from tollgate.core.limits import MOST_PAUSES
-from tollgate.core.model import Approval, Change, Pause, Waiver
-from tollgate.core.pause_wording import pauses_by_id
+from tollgate.core.model import MOST_PAUSES, Approval, Change, Pause, Waiver
+from tollgate.core.pausing.wording import pauses_by_id
 from tollgate.core.quarantine.model import QuarantinedTest
 from tollgate.core.quarantine.orders import addition
 from tollgate.core.state import State
@@ -54,7 +53,7 @@ class Requests:
         first_at: float | None = None,
         pinned_at: float | None = None,
     ) -> Change:
-        """`repeat` must have found nothing."""
+        """Queues a change. Call it only if `repeat` has found nothing."""
         approval = msgspec.structs.replace(approval, needs=needs_of(self._state, approval))
         appeal = self._state.appeals.get(approval.retry_of or 0)
         self._write(r.Approved(now, approval, first_at, pinned_at, tuple(appeal.passes) if appeal else ()))
@@ -91,7 +90,7 @@ class Requests:
         changes = tuple(dict.fromkeys([*stay_ahead, *(member.id for member in state.with_parents(change))]))
         # A repeat must not be a new order, which the origin would have to take before it is confirmed.
         is_recorded = change.promoted_by == by and (by or change.place != change.id)
-        is_recorded = is_recorded and urgency.was_named(change) >= urgent
+        is_recorded = is_recorded and (urgency.was_named(change) or not urgent)
         if is_recorded and tuple(state.queue[: len(changes)]) == changes:
             return
         if self._state.landing:
@@ -103,7 +102,7 @@ class Requests:
 
     @fatal_errors
     def waive(self, now: float, change: Change, reason: str, by: str = "") -> None:
-        """For one that has failed, it holds once the commit is approved again."""
+        """Lets an edit of the jobs land without passing main's, even if it must be approved again."""
         state = self._state
         if not state.job_rules:
             raise Conflict("this gate has no repo.jobs_file, so no change can edit its jobs")
@@ -130,7 +129,7 @@ class Requests:
         key: str = "",
         time_of_day: float | None = None,
     ) -> Pause:
-        """The same words, times and key from the same admin are the same pause, so it is safe to repeat."""
+        """Begins or plans a pause. The same words, times and key from one admin are the same pause."""
         state, time_of_day = self._state, time_of_day or now
         if until is not None and until <= time_of_day:
             raise Conflict(
@@ -196,7 +195,7 @@ class Requests:
 
     @fatal_errors
     def unquarantine(self, now: float, test: str, by: str = "") -> None:
-        """A test that is not on the list is no error, so this is safe to repeat."""
+        """Takes a test off the list. One that is not on it is no error, so this is safe to repeat."""
         if order := self._state.quarantine.tests.get(test):
             self._write(r.Unquarantined(now, order, by))
 
@@ -234,7 +233,7 @@ def not_doomed(state: State, changes: Iterable[Change]) -> list[Change]:
 
 
 def require_after(change: Change, parent: Change | None) -> None:
-    """A repeat can add no condition to an approval, so it must name none that the change lacks."""
+    """Raises if a repeat names a parent that the change lacks, since a repeat can add no condition."""
     if parent and parent.state != "merged" and parent.id not in (change.after, *change.needs):
         remedy = "withdraw it, and approve the commit" if change.state == "queued" else "approve it"
         raise Conflict(

@@ -1,6 +1,13 @@
 """The few checks on which the promises rest. Every proposal and every result passes through here.
 
-A policy can't get round them, so a wrong policy wastes time and breaks nothing.
+A policy can't get round them, so a wrong policy wastes time and breaks nothing. docs/promises.md has the
+exact terms of the five promises:
+
+1. Main only advances to a tree that passed, on that same base (`landing_parts`).
+2. An acknowledged approval is never lost. The coordinator's store and pins see to that.
+3. A change fails only by a build on exactly what landed ahead of it (`_check_blame`, `verdict`).
+4. Results of void or lost builds never count as passes (`result_counts`, `_step`).
+5. Without a quorum or enough workers, merging pauses. See `pausing`.
 """
 
 from collections.abc import Sequence
@@ -9,6 +16,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tollgate.core.appeals.pending import overdue_verdicts
+from tollgate.core.health import outages
+from tollgate.core.losses import lost_builds as losses
 from tollgate.core.model import (
     MAX_NAMED_TESTS,
     Build,
@@ -16,17 +25,16 @@ from tollgate.core.model import (
     Candidate,
     Change,
     Focus,
+    Landing,
     Rejection,
     Seat,
     ShardResult,
     Step,
 )
+from tollgate.core.proof import controls, early_verdict, full_proof
+from tollgate.core.proof.four_steps import FourSteps, Proof
 from tollgate.core.quarantine.lists import lists_for_a_proof
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls, outages, proof, short, steps_first
-from tollgate.core.verdicts import lost_builds as losses
-from tollgate.core.verdicts.order import Order
-from tollgate.core.verdicts.proof import Proof
 
 # A pool that can run so many builds at once starts many for a suspect, side by side.
 LARGE_FROM = 40
@@ -44,6 +52,7 @@ def require(condition: object, otherwise: str) -> None:
 
 
 def check_extension(state: State, parent: Candidate, change: Change) -> None:
+    """Raises unless the change may be merged on top of `parent`."""
     require(not parent.void and not parent.broken, "nothing can be built on that candidate")
     require(change.state == "queued", "the change is not queued")
     if parent is not state.root and parent.change is not None:
@@ -51,6 +60,7 @@ def check_extension(state: State, parent: Candidate, change: Change) -> None:
 
 
 def lacks_parent(state: State, parent: Candidate, change: Change) -> bool:
+    """Whether a change that it needs is missing from `parent`, so that it can only fail there."""
     if not change.needs:
         return False
     needed = [state.changes.get(id) for id in change.needs]
@@ -77,7 +87,7 @@ def check_start(
 
 
 def check_focus(kind: BuildKind, focus: Focus) -> None:
-    """Even a mere change of order may hide a failure, or cause one."""
+    """Raises unless the build may ask for named tests. Even a new order may hide a failure, or cause one."""
     require(kind == "scout", "only a scout may ask for named tests")
     require(0 < len(focus.tests) <= MAX_NAMED_TESTS, "it names no test, or too many")
 
@@ -98,18 +108,20 @@ def has_passed(build: Build) -> bool:
     return not build.unfinished and build.failure is None
 
 
-class Bar(NamedTuple):
+class VerdictContext(NamedTuple):
     """What a verdict is judged by, apart from the state."""
 
     machines: int
-    # How many builds the pool can run at once.
+    # The pool can run so many builds at once.
     capacity: int = 0
     now: float = 0.0
-    # A verdict may come before its full proof.
+    # If this is set, a verdict may come before its full proof.
     may_be_early: bool = False
 
 
-def landing_parts(state: State, builds: Sequence[Build], max_carry: int, bar: Bar) -> list[Step | Rejection]:
+def landing_parts(
+    state: State, builds: Sequence[Build], max_carry: int, context: VerdictContext
+) -> list[Step | Rejection]:
     """What one push would end: a commit on main for each pass, and a change for each failure behind one.
 
     It stops at a failure that is not proven yet. Failures come first only behind a change that the host
@@ -121,11 +133,11 @@ def landing_parts(state: State, builds: Sequence[Build], max_carry: int, bar: Ba
     flakes = _flakes(state, onto)
     for build in builds:
         if build.state == "failed" and (parts or build.reason == "refused"):
-            _check_blame(state, build, onto, ended, bar.machines)
+            _check_blame(state, build, onto, ended, context.machines)
             # The host is asked about a refused change on main itself.
             if build.reason == "refused" and onto is not state.root:
                 break
-            found = verdict_by(state, build, bar)
+            found = verdict_by(state, build, context)
             if not found or (onto is not state.root and _may_be_excused(state, found, flakes)):
                 break
             parts.append(found.rejection)
@@ -143,7 +155,10 @@ def landing_parts(state: State, builds: Sequence[Build], max_carry: int, bar: Ba
 def _step(
     state: State, build: Build, path: Sequence[Candidate], onto: Candidate, ended: int, max_carry: int
 ) -> Step:
-    """`path` leads from the depth of `onto` to the build. So many changes have `ended` before it."""
+    """Checks that the build can land the changes of `path`, which leads from `onto` to the build's candidate.
+
+    So many changes have `ended` before it in the same push.
+    """
     require(build.kind == "chain", "only a chain build lands anything")
     require(build.state == "passed", "the build has not passed")
     candidate = state.candidates[build.candidate]
@@ -157,28 +172,40 @@ def _step(
     require(
         all(state.selects_what_failed(build, each) for each in path), "a build that ran more tests has failed"
     )
-    require(not any(map(state.is_outvoted, path)), "it has too few passes to make up for its failures")
+    require(not any(map(state.lacks_passes, path)), "it has too few passes to make up for its failures")
     assert candidate.tree is not None
     return Step(build.id, candidate.tree, tuple(changes))
 
 
+def has_late_pass(state: State, landing: Landing) -> bool:
+    """Whether a change that it would fail has passed since the intent. It must then not be pushed."""
+    failed = (state.builds[each.build] for sequel in landing.sequels for each in sequel.rejections)
+    return any(state.passed(state.candidates[each.candidate]) for each in failed)
+
+
 def _flakes(state: State, landing: Candidate) -> list[Build]:
-    """Its failures that its landing may show to have been flakes, or an outage's."""
+    """The candidate's failed builds. If it lands, they turn out to have been flakes, or an outage's."""
     failed = (each for each in state.chain_builds(landing) if each.failure)
     return [each for each in failed if not each.excused]
 
 
 def _may_be_excused(state: State, found: "Verdict", flakes: Sequence[Build]) -> bool:
-    """Such a verdict waits for the landing. Only the full proof is weighed by the known rate of flakes."""
-    if not ((found.proof or found.grounds) and flakes):
+    """Whether the landing ahead may show that an outage or a flake caused this verdict, which must then wait.
+
+    Only the full proof is weighed by the known rate of flakes.
+    """
+    if not ((found.steps or found.grounds) and flakes):
         return False
     struck = (each for flake in flakes for each in outages.struck_with(state, flake))
-    is_rate_known = not found.proof or all(each.flaked for each in flakes)
+    is_rate_known = not found.steps or all(each.flaked for each in flakes)
     return not is_rate_known or any(each.change == found.build.change for each in struck)
 
 
 def mends_as_a_stack(state: State, changes: Sequence[int]) -> bool:
-    """The parents of a red main's fix fail without it. Its commit holds theirs, so one squash lands all."""
+    """Whether these are the fix of a red main and its parents, which fail without it.
+
+    The fix's commit holds theirs, so one squash lands them all.
+    """
     *parents, fix = map(state.changes.__getitem__, changes)
     have_failed = all(map(state.has_failed, parents))
     return state.health == "red" and have_failed and {each.commit for each in parents}.issubset(fix.covers)
@@ -197,6 +224,8 @@ def failures(state: State, candidate: Candidate, machines: int) -> list[Build]:
     ]
     seats = list(filter(None, map(_hung_seat, failed)))
     hung_on = [seat.machine for seat in seats]
+    # One slow machine could cause every timeout, so they count only once two machines have had one, or the
+    # pool has shown that it has no second machine for them.
     has_no_other = sum(seat.is_sole for seat in seats) > 1 or len(seats) >= TIMEOUTS_ON_ONE_MACHINE
     if has_no_other or (len(hung_on) > 1 and len(set(hung_on)) >= min(2, machines)):
         return failed
@@ -209,12 +238,14 @@ def _hung_seat(build: Build) -> Seat | None:
 
 
 def check_rejection(state: State, build: Build, machines: int) -> None:
+    """Raises unless this build could fail the first change, with no push."""
     require(state.landing is None, "a landing is under way")
     require(build.reason != "refused", "only a push that moves main can fail a change that the host refuses")
     _check_blame(state, build, state.root, 0, machines)
 
 
 def _check_blame(state: State, build: Build, onto: Candidate, ended: int, machines: int) -> None:
+    """Raises unless the build failed on exactly what lands ahead of its change, as the third promise says."""
     candidate = state.candidates[build.candidate]
     require([candidate.change] == state.queue[ended : ended + 1], "an earlier change has not ended")
     require(candidate.parent == onto.id, "the build's prefix is not what has landed")
@@ -230,10 +261,11 @@ class Verdict(NamedTuple):
     """A failure that neither main nor an outage can explain."""
 
     build: Build
-    proof: Proof | None = None
-    # If it rests on the short rule.
-    grounds: short.Grounds | None = None
-    # If its proof has only the four steps so far.
+    steps: FourSteps | None = None
+    # This is set in place of the steps if the verdict rests on the short rule.
+    grounds: early_verdict.ShortRuleBuilds | None = None
+    # This is set if it has the steps, but not yet the full proof's counts. One with `grounds` leaves it
+    # unset, though its `rejection` is pending too.
     is_pending: bool = False
 
     @property
@@ -243,8 +275,8 @@ class Verdict(NamedTuple):
             failures, passes = (tuple(each.id for each in builds) for builds in self.grounds)
             cited = Rejection(change, build.id, passes[0], whole_results=True, is_pending=True)
             return replace(cited, failures=failures, controls=passes)
-        if self.proof:
-            first, control, _, last = self.proof
+        if self.steps:
+            first, control, _, last = self.steps
             return Rejection(
                 change,
                 build.id,
@@ -259,55 +291,65 @@ class Verdict(NamedTuple):
         return Rejection(change, build.id, note=build.note if has_note else "")
 
 
-def verdict_by(state: State, failed: Build, bar: Bar) -> Verdict | None:
-    """On the change of this failed build. The deciding build may be another one: see `proof`."""
+def verdict_by(state: State, failed: Build, context: VerdictContext) -> Verdict | None:
+    """The verdict on this failed build's change, if it has one. The deciding build may be another."""
     test = failed.failure.test if failed.failure else None
-    return verdict(state, state.candidates[failed.candidate], bar, test)
+    return verdict(state, state.candidates[failed.candidate], context, test)
 
 
-def may_fail_early(state: State, suspect: Candidate, bar: Bar) -> bool:
+def may_fail_early(state: State, suspect: Candidate, context: VerdictContext) -> bool:
     """Whether its verdict may come before its full proof, unless the builds show trouble."""
-    if not (bar.may_be_early and suspect.change != state.queue[-1] and short.may_fail_early(state, suspect)):
+    if not (
+        context.may_be_early
+        and suspect.change != state.queue[-1]
+        and early_verdict.may_fail_early(state, suspect)
+    ):
         return False
     # A small pool that has had no spare workers for the last proof would have none for this one.
-    return bar.capacity >= LARGE_FROM or not any(overdue_verdicts(state, bar.now))
+    return context.capacity >= LARGE_FROM or not any(overdue_verdicts(state, context.now))
 
 
-def verdict(state: State, head: Candidate, bar: Bar, test: str | None = None) -> Verdict | None:
-    """What can fail its change once its parent is main. A build that failed `test` comes first.
+def verdict(
+    state: State, head: Candidate, context: VerdictContext, test: str | None = None
+) -> Verdict | None:
+    """The verdict that can fail the candidate's change once its parent is main, or None if there is none yet.
 
-    This alone says when a change may fail.
+    This alone says when a change may fail. A conflict needs no proof. A tree that can't be built needs what
+    `losses` asks for, and failed tests need a `proof`. A build that failed `test` is cited if it can be.
     """
-    failed = failures(state, head, bar.machines)
+    failed = failures(state, head, context.machines)
     if failed and head.broken:
         return Verdict(failed[0])
     if state.health == "red" or state.passed(head):
         return None
     if aborted := [build for build in failed if build.reason == "unbuildable"]:
-        is_confirmed = all(losses.is_confirmed(state, build, bar.machines) for build in aborted)
+        is_confirmed = all(losses.is_confirmed(state, build, context.machines) for build in aborted)
         return Verdict(aborted[0]) if is_confirmed and state.health == "green" else None
     failed.sort(key=lambda each: (each.failure and each.failure.test) != test)
     for version in lists_for_a_proof(state, head):
-        if found := _on_tests(Order.of(state, head, version), head, failed, bar):
+        if found := _on_tests(Proof.of(state, head, version), head, failed, context):
             return found
     return None
 
 
-def _on_tests(order: Order, head: Candidate, failed: Sequence[Build], bar: Bar) -> Verdict | None:
-    if found := proof.find(order, failed):
+def _on_tests(
+    proof: Proof, head: Candidate, failed: Sequence[Build], context: VerdictContext
+) -> Verdict | None:
+    """A verdict by the full proof, or else an early one by the short rule or by the four steps."""
+    if found := full_proof.find(proof, failed):
         return Verdict(found.deciding, found)
-    if not (order.failures and may_fail_early(order.state, head, bar)):
+    if not (proof.failures and may_fail_early(proof.state, head, context)):
         return None
-    if bar.capacity >= LARGE_FROM:
-        return _by_short_rule(order, head, failed, bar.now)
-    found = steps_first.find(order, failed)
-    is_clear = found and not short.ShortRule(order, bar.now).sees_trouble
+    if context.capacity >= LARGE_FROM:
+        return _by_short_rule(proof, head, failed, context.now)
+    found = early_verdict.by_four_steps(proof, failed)
+    is_clear = found and not early_verdict.ShortRule(proof, context.now).sees_trouble
     return Verdict(found.deciding, found, is_pending=True) if found and is_clear else None
 
 
-def _by_short_rule(order: Order, head: Candidate, failed: Sequence[Build], now: float) -> Verdict | None:
-    grounds = short.ShortRule(order, now).grounds()
-    if not (grounds and short.holds_up_a_pass(order.state, head)):
+def _by_short_rule(proof: Proof, head: Candidate, failed: Sequence[Build], now: float) -> Verdict | None:
+    grounds = early_verdict.ShortRule(proof, now).grounds()
+    if not (grounds and early_verdict.holds_up_a_pass(proof.state, head)):
         return None
-    fit = order.fit_to_cite([each for each in failed if each in grounds.failures])
+    fit = proof.fit_to_cite([each for each in failed if each in grounds.failures])
     return Verdict(fit[0], grounds=grounds) if fit else None

@@ -11,177 +11,216 @@ from msgspec import Struct, field
 
 from tollgate.base.jobs_file import JobSet
 from tollgate.core.appeals.model import Appeal, is_returnable
+from tollgate.core.health.hangs import RecentPasses
+from tollgate.core.health.model import MainTrouble, Outage
 from tollgate.core.indexes import Indexes
+from tollgate.core.landing.tally import Tally, tally
+from tollgate.core.losses.loss_rate import LossRate
 from tollgate.core.model import (
+    MOST_PASSES,
+    NOTHING_OWED,
     Build,
     Candidate,
     Change,
-    Confirmed,
+    ConfirmedPush,
     Health,
     Landing,
+    PassesOwed,
     Pause,
     PauseKind,
     Waiver,
 )
+from tollgate.core.progress.trend import Trend
 from tollgate.core.quarantine.model import Quarantine
 from tollgate.core.records import FORMAT
-from tollgate.core.sides.model import SideTable
+from tollgate.core.side_builds.model import SideBuildTable
 from tollgate.core.thresholds import Thresholds
-from tollgate.core.trend import Trend
-from tollgate.core.verdicts.doubt import Doubt, Outage
-from tollgate.core.verdicts.hangs import Passes
-from tollgate.core.verdicts.loss_rate import LossRate
-from tollgate.core.verdicts.passes_owed import MOST_PASSES, NOTHING_OWED, PassesOwed
-from tollgate.core.verdicts.tally import Tally, tally
 
 # The fence is written less often than builds are planned, so a restore skips far past its last build id.
 BUILD_ID_GAP = 1_000_000
 
 
 class State(Struct, kw_only=True, dict=True):
+    """A snapshot is this, encoded. So the fields stay flat, under their stored names, grouped by question.
+
+    Builds are put in order by the *index* of a record, which no clock can upset.
+    """
+
+    # ── Where is the record? ──
+
+    # The format, the epoch and the thresholds are those of the last `Elected`.
     format: int = FORMAT
-    # Of the last record applied.
-    index: int = 0
     epoch: int = 0
     thresholds: Thresholds = Thresholds()
-    # Its jobs once shared /tmp and the home, and no leader's jobs have since said whether they still must.
-    awaits_sealing_choice: bool = False
+    # This is the index of the last record that was applied.
+    index: int = 0
+    # Ids only rise. A restore skips those of changes and builds that the lost records may have used.
     next_change: int = 1
     next_candidate: int = 1
     next_build: int = 1
-    # While catching up after a restore: the first change that the old copy did not know.
-    known_below: int | None = None
-    # After that: the last commit that the lost records put on main.
-    recovered_landing: str | None = None
-    # The ids that lost records may have used, as a first and an end for each restore.
-    lost_ids: list[tuple[int, int]] = field(default_factory=list)
-    # In the same form, the ids of builds that each restore skipped.
-    skipped_builds: list[tuple[int, int]] = field(default_factory=list)
-    # For each restore: its first new record, and what is added to indexes from there on. See `event_index`.
-    skipped_events: list[tuple[int, int]] = field(default_factory=list)
-    # Of the last `Restored`.
-    took_over: bool = False
-    restored_at: float = 0
-    stale_refs: bool = False
-    # The queued changes that a restore found no trace of. Its pause lasts until an admin confirms them.
-    untraced: set[int] = field(default_factory=set)
 
-    # The changes whose endings may not be shown yet, since a restore would undo them.
-    unsaved: set[int] = field(default_factory=set)
-    # Of the last `EndingsSaved`.
-    newest_endings: str = ""
-    last_endings: str = ""
-    # The event of an admin's last promotion, pause, resume or drain.
-    orders_index: int = 0
+    # ── What is queued, and what is being built? ──
 
-    # Empty until the origin was first read.
-    main: str = ""
-    root_id: int = 0
-    job: str = ""
-    merge_method: str = ""
-    # Of the last `Configured`, or of any of `job_sets`.
-    selects_tests: bool = False
-    shows_every_file: bool = False
-    # Under `repo.jobs_file`: as in `Configured`, and by digest the jobs that any build may still run.
-    job_rules: str = ""
-    job_sets: dict[str, JobSet] = field(default_factory=dict)
-    # The variables that main's jobs have ever listed as secret. An edit takes none off the workers.
-    secret_names: tuple[str, ...] = ()
-    # By commit, of the jobs that main has now.
-    waivers: dict[str, Waiver] = field(default_factory=dict)
-    landing: Landing | None = None
-    # Of the last `Awaited`.
-    awaited_instead: int | None = None
-    # Until each of those sequels has its own records.
-    confirmed: Confirmed | None = None
-
-    # The ids of the queued changes, in order.
+    # It has the id of each queued change, sorted by `Change.place`.
     queue: list[int] = field(default_factory=list)
-    # These three also hold what has ended, until it is archived.
+    # These three are by id. They also hold what has ended, until it is archived.
     changes: dict[int, Change] = field(default_factory=dict)
     candidates: dict[int, Candidate] = field(default_factory=dict)
     builds: dict[int, Build] = field(default_factory=dict)
+    # It has exactly the ids of the builds that are waiting or running.
     live_builds: set[int] = field(default_factory=set)
+    # Each key of a change in `changes` maps to that change.
     keys: dict[str, int] = field(default_factory=dict)
-    # For a commit, the queued changes that may bring it: they cover it, and it has not been in main since.
+    # A commit maps to the queued changes that may bring it: they cover it, and main has not had it since.
     holders: dict[str, list[int]] = field(default_factory=dict)
-    # For a change, the queued changes that have it in their `needs`.
+    # A change maps to the queued changes that have it in their `needs`.
     needed_by: dict[int, set[int]] = field(default_factory=dict)
-    # For a tree, how many builds have tried it.
+    # A tree maps to the number of builds that have tried it.
     attempts: dict[str, int] = field(default_factory=dict)
-    # By shard, under the present job definitions.
-    passes: dict[int, Passes] = field(default_factory=dict)
-    # For the last commits that were failed by a timeout: the patience that they get if approved again.
-    patience: dict[str, int] = field(default_factory=dict)
+    # No rule and no policy reads the side builds.
+    side_builds: SideBuildTable = field(default_factory=SideBuildTable, name="sides")
+    # Each policy keeps what it has learnt under its name.
+    memories: dict[str, dict[str, Any]] = field(default_factory=dict)
 
-    # By failed change, oldest first. Each keeps its change out of the archive, though not that one's builds.
-    appeals: dict[int, Appeal] = field(default_factory=dict)
+    # ── What is main, and what is landing on it? See `landing`. ──
 
-    sides: SideTable = field(default_factory=SideTable)
-
-    # Whether main's tree has passed.
-    main_passed: bool = False
-    # With `paths`: the shards that no pass has run since main was last in doubt. They decide nothing.
-    untested_shards: tuple[int, ...] = ()
-    doubt: Doubt = field(default_factory=Doubt)
-    # The last early failure of a main that had passed.
-    outage: Outage | None = None
-    # For the last few that were certain: the records at which their first build began and their last ended.
-    outage_spans: list[tuple[int, int]] = field(default_factory=list)
-    # The start of the pass that last ended a red spell. Controls that started earlier show nothing.
-    blame_from: int = 0
-    # How many builds have ever been excused.
-    excused: int = 0
-    # The last runs of trees that turned out good: None for a pass, or else the failed test, which may be "".
-    good_runs: list[str | None] = field(default_factory=list)
-    # For the last tests that failed such a tree: how often each has.
-    flaky_tests: dict[str, int] = field(default_factory=dict)
-    # The last builds on a team's own CI of trees that passed there: whether it lost each.
-    ci_lost_good: list[bool] = field(default_factory=list)
-
-    # For each machine that aborted a build: the latest start of a shard that passed there.
-    proven_at: dict[str, int] = field(default_factory=dict)
-    # When the first change of the queue became first. Format 1 did not keep it.
-    progress_at: float = 0.0
-    # The same, put off by the length of each pause that has ended since. The later of the two counts.
-    stall_from: float = 0.0
-
-    # Those that wait for an admin, oldest first. `Pauses` adds the ones that are not stored.
-    pauses: list[Pause] = field(default_factory=list, name="standing_pauses")
-    # Admins' pauses whose start has not come.
-    planned_pauses: list[Pause] = field(default_factory=list)
-    resumed_index: int = 0
-    loss_rate: LossRate = field(default_factory=LossRate)
-    # Of the last `PoolLost`.
-    pool_lost_over: int | None = None
-    # Of the last `PauseChanged`.
-    announced_pause: PauseKind | None = None
-    announced_kinds: tuple[PauseKind, ...] = ()
-    # When merging last stopped, whatever the cause.
-    paused_at: float = 0.0
-    # When the latest pauses that are over began and ended. They only explain waits.
-    past_pauses: tuple[tuple[float, float], ...] = ()
-    drained: set[str] = field(default_factory=set)
-    quarantine: Quarantine = field(default_factory=Quarantine)
-    # As in the record of that name. No retry of an earlier change brings one back.
+    # The candidate `root_id` always stands for the commit `main`, which is empty until the origin is read.
+    main: str = ""
+    root_id: int = 0
+    merge_method: str = ""
+    # There is at most one landing, from its intent until the outcome of its push is certain.
+    landing: Landing | None = None
+    # A push that has happened stays here until each change that it ended has its own record.
+    confirmed_push: ConfirmedPush | None = field(default=None, name="confirmed")
+    # While the host refuses the first change, this later one counts as first. See `awaited`.
+    awaited_instead: int | None = None
+    # This is the commit and the time of the last push to main from outside the gate.
+    outside_push: tuple[str, float] | None = None
+    # A forced push took these commits off main. No retry of a change below the given id brings one back.
     forced_off: dict[str, int] = field(default_factory=dict)
-    # The latest merged changes that main no longer has, as in `MergesLost`, and when it last lost any.
+    # Main no longer has these merged changes. Each maps to the commit that it merged as.
     off_main: dict[int, str] = field(default_factory=dict)
     off_main_at: float = 0.0
-    # The last push to main from outside, as its commit and time.
-    outside_push: tuple[str, float] | None = None
+
+    # ── Which jobs do builds run? See `selection`. ──
+
+    # This is the digest of main's jobs.
+    job: str = ""
+    # Each of these is true if it holds for any job that a build may still run. See `diffs`.
+    selects_tests: bool = False
+    shows_every_file: bool = False
+    # The digest of the server's rules for the jobs file is empty unless there is a `repo.jobs_file`.
+    job_rules: str = ""
+    # Under such a file, this has by digest every set of jobs that a build may still run.
+    job_sets: dict[str, JobSet] = field(default_factory=dict)
+    # A variable that main's jobs have ever listed as secret stays so, since no edit takes it off the workers.
+    secret_names: tuple[str, ...] = ()
+    # Waivers are by commit. All of them end when main's jobs change.
+    waivers: dict[str, Waiver] = field(default_factory=dict)
+    quarantine: Quarantine = field(default_factory=Quarantine)
+
+    # ── Are main and the test system well? See `health`. ──
+
+    # It is true once a build of main's tree has passed, as the build that landed it has.
+    main_passed: bool = False
+    # It has the failures of today's main, and is emptied whenever main moves.
+    main_trouble: MainTrouble = field(default_factory=MainTrouble, name="doubt")
+    # No pass has run these shards since main last failed. They decide nothing, and only affect what is shown.
+    untested_shards: tuple[int, ...] = ()
+    # This is the last time that a main which had passed failed early in its run.
+    outage: Outage | None = None
+    # Each of the last few certain outages spans the indexes from its first build's start to its last's end.
+    outage_spans: list[tuple[int, int]] = field(default_factory=list)
+    # A control that started before this index counts for nothing, since main was red then.
+    blame_from: int = 0
+    # It counts the builds that were ever excused, so that a reader can tell when there are more.
+    excused_count: int = field(default=0, name="excused")
+    # Each shard of main's jobs has its recent passes here, which give its limit for hangs.
+    recent_passes: dict[int, RecentPasses] = field(default_factory=dict, name="passes")
+    # A commit that failed by a timeout gets so many times that limit if it is approved again.
+    patience: dict[str, int] = field(default_factory=dict)
+
+    # ── How often does chance alone fail a build, or lose one? See `proof` and `losses`. ──
+
+    # Each recent run of a tree that turned out good is None if it passed, or else the failed test, or "".
+    good_runs: list[str | None] = field(default_factory=list)
+    # Each of the last tests to fail such a tree maps to how often it has.
+    flaky_tests: dict[str, int] = field(default_factory=dict)
+    # For each recent build of a good tree on a team's own CI, it says whether the CI lost that build.
+    ci_lost_good: list[bool] = field(default_factory=list)
+    loss_rate: LossRate = field(default_factory=LossRate)
+    # A machine that has aborted a build maps to the latest start of a whole build that has passed there.
+    proven_at: dict[str, int] = field(default_factory=dict)
+    # The whole pool was lost during the pause over this change, so that excuse is not given to it again.
+    pool_lost_over: int | None = None
+
+    # ── Which verdicts may yet be overturned? See `appeals`. ──
+
+    # They are by failed change, oldest first. Each keeps its change out of the archive, but not its builds.
+    appeals: dict[int, Appeal] = field(default_factory=dict)
+
+    # ── May the gate merge? See `pausing`. ──
+
+    # These pauses wait for an admin, so they are stored. They are oldest first, and `Pauses` adds the rest.
+    pauses: list[Pause] = field(default_factory=list, name="standing_pauses")
+    # An admin has set these in advance, and their start has not come.
+    planned_pauses: list[Pause] = field(default_factory=list)
+    # Builds that were lost before this index, that of the last resume, count towards no new pause.
+    resumed_index: int = 0
+    # The last `PauseChanged` told of these: the most pressing kind, and all the kinds.
+    announced_pause: PauseKind | None = None
+    announced_kinds: tuple[PauseKind, ...] = ()
+    # It is true from an upgrade until every job says whether it is `sealed`, and builds wait meanwhile.
+    awaits_sealing_choice: bool = False
+    # An admin has taken these machines out of the pool.
+    drained: set[str] = field(default_factory=set)
+
+    # ── Is the queue moving? See `progress`. No promise rests on these times. ──
+
     trend: Trend = field(default_factory=Trend)
-    # By policy name.
-    memories: dict[str, dict[str, Any]] = field(default_factory=dict)
+    # The first change became first at `progress_at`. Each pause that has ended since puts `stall_from` off.
+    progress_at: float = 0.0
+    stall_from: float = 0.0
+    # Merging last stopped at `paused_at`. The starts and ends of earlier pauses only explain waits.
+    paused_at: float = 0.0
+    past_pauses: tuple[tuple[float, float], ...] = ()
+
+    # ── What has the origin been given, so that a restore can find it there? ──
+
+    # These changes have ended, but nobody may be told until the origin has their endings.
+    unsaved: set[int] = field(default_factory=set)
+    # This is the origin's last commit of endings. `newest_endings` is the same if that leads to all of them.
+    last_endings: str = ""
+    newest_endings: str = ""
+    # This is the `event_index` of an admin's last order: a promotion, a pause, a drain or a quarantine.
+    orders_index: int = 0
+
+    # ── What have restores from a backup left? ──
+
+    # It is set only while a restore catches up. The backup knew the changes below this id, and no others.
+    known_below: int | None = None
+    # The lost records put this commit on main, so finding it there is no push from outside.
+    recovered_landing: str | None = None
+    # The origin had no trace of these queued changes. The restore's pause lasts until an admin confirms them.
+    untraced: set[int] = field(default_factory=set)
+    # Each restore adds the range of ids that it skipped, of changes and of builds, as a first and an end.
+    lost_ids: list[tuple[int, int]] = field(default_factory=list)
+    skipped_builds: list[tuple[int, int]] = field(default_factory=list)
+    # Each restore adds its first new record, and what is added to indexes from there on. See `event_index`.
+    skipped_events: list[tuple[int, int]] = field(default_factory=list)
+    # These three tell of the last restore. `Restored` says what the two flags mean.
+    restored_at: float = 0
+    took_over: bool = False
+    stale_refs: bool = False
 
     @cached_property
     def indexes(self) -> Indexes:
-        """`apply` keeps them up to date."""
+        """They are made at their first use, and `apply` then keeps them up to date."""
         deque(self.make_indexes(), maxlen=0)
         return self.indexes
 
     def make_indexes(self) -> Iterator[None]:
-        """Yields often, so that the caller can share its event loop."""
+        """Makes them, and yields often, so that the caller can share its event loop."""
         indexes = Indexes()
         for build in self.builds.values():
             indexes.add(build, self.candidates[build.candidate].tree)
@@ -198,13 +237,20 @@ class State(Struct, kw_only=True, dict=True):
             yield
         self.indexes = indexes
 
+    # ── The queue and main. ──
+
     @property
     def root(self) -> Candidate:
         return self.candidates[self.root_id]
 
     @property
+    def head(self) -> Change | None:
+        """The first change of the queue."""
+        return self.changes[self.queue[0]] if self.queue else None
+
+    @property
     def front(self) -> Candidate | None:
-        """The `awaited` change on main. A gate that takes over has its queue before it has read main."""
+        """The candidate with the `awaited` change on main. There is none until main has been read."""
         return self.child(self.root, change.id) if self.root_id and (change := self.awaited) else None
 
     @property
@@ -222,54 +268,49 @@ class State(Struct, kw_only=True, dict=True):
     def is_awaited(self, change: int | None) -> bool:
         return (awaited := self.awaited) is not None and awaited.id == change
 
-    @property
-    def head(self) -> Change | None:
-        return self.changes[self.queue[0]] if self.queue else None
-
-    @property
-    def health(self) -> Health:
-        if self.doubt.is_red:
-            return "red"
-        return "green" if self.main_passed and not self.doubt.failing else "unknown"
-
-    @property
-    def shown_health(self) -> Health:
-        return "unknown" if self.untested_shards and self.health == "green" else self.health
-
-    def pause_of(self, kind: PauseKind) -> Pause | None:
-        """The oldest stored pause of that kind."""
-        return next((each for each in self.pauses if each.kind == kind), None)
-
-    def event_index(self, record: int) -> int:
-        """What clients and the origin call a record. It skips the indexes that lost records may have had."""
-        return record + next((more for first, more in reversed(self.skipped_events) if record >= first), 0)
-
-    def last_record_through(self, event: int) -> int:
-        """The last record whose `event_index` is no higher."""
-        last = event
-        for first, more in self.skipped_events:
-            if last >= first:
-                last = max(first - 1, event - more)
-        return last
-
-    def oldest_of_last_builds(self, count: int) -> int:
-        """The id at which the last `count` builds begin."""
-        oldest = self.next_build - count
-        for first, end in reversed(self.skipped_builds):
-            if oldest < end:
-                oldest -= end - first
-        return max(1, oldest)
-
     def position(self, change: Change) -> int:
-        """Of a queued change, from 0."""
+        """The place of a queued change, counted from 0."""
         return bisect_left(self.queue, change.place, key=lambda other: self.changes[other].place)
+
+    def with_parents(self, change: Change) -> list[Change]:
+        """A queued change and all the queued ones that it needs, in queue order."""
+        found, stack, seen = {change.id: change}, [change], {change.id}
+        while stack:
+            # In a deep stack, each needs all those below it.
+            seen |= (needs := set(stack.pop().needs) - seen)
+            for need in needs:
+                parent = self.changes.get(need)
+                if parent and parent.state == "queued":
+                    found[need] = parent
+                    stack.append(parent)
+        return sorted(found.values(), key=lambda member: member.place)
+
+    def may_bring(self, change: Change, commit: str) -> bool:
+        return change.id in self.holders.get(commit, ())
 
     def may_return(self, change: Change) -> bool:
         """Whether it has failed, and the gate might yet queue it again."""
         return change.id in self.appeals and is_returnable(change)
 
-    def may_bring(self, change: Change, commit: str) -> bool:
-        return change.id in self.holders.get(commit, ())
+    @property
+    def health(self) -> Health:
+        if self.main_trouble.is_red:
+            return "red"
+        return "green" if self.main_passed and not self.main_trouble.failing else "unknown"
+
+    @property
+    def shown_health(self) -> Health:
+        return "unknown" if self.untested_shards and self.health == "green" else self.health
+
+    @property
+    def usual_run_seconds(self) -> float:
+        return self.trend.usual_run_seconds(self.thresholds)
+
+    def pause_of(self, kind: PauseKind) -> Pause | None:
+        """The oldest stored pause of that kind."""
+        return next((each for each in self.pauses if each.kind == kind), None)
+
+    # ── The tree of candidates, and their builds. ──
 
     def child(self, parent: Candidate, change: int) -> Candidate | None:
         """The candidate that adds `change` to `parent`, if there is one that is not void."""
@@ -281,6 +322,24 @@ class State(Struct, kw_only=True, dict=True):
         while candidate.depth > above_depth and candidate.parent is not None:
             yield candidate
             candidate = self.candidates[candidate.parent]
+
+    def subtree(self, candidate: Candidate) -> Iterator[Candidate]:
+        """`candidate` and all on top of it, parents first, but for branches that are already void."""
+        stack, candidates = [candidate.id], self.candidates
+        while stack:
+            if not (top := candidates[stack.pop()]).void:
+                stack += top.children.values()
+                yield top
+
+    def live(self) -> list[Build]:
+        """The waiting and running builds, oldest first."""
+        return [*map(self.builds.__getitem__, sorted(self.live_builds))]
+
+    def builds_of(self, owner: Candidate | Change) -> list[Build]:
+        return [*filter(None, map(self.builds.get, owner.builds))] if owner.builds else []
+
+    def chain_builds(self, candidate: Candidate) -> Sequence[Build]:
+        return self.indexes.chain_builds.get(candidate.id, ())
 
     def members(self, build: Build) -> list[int]:
         """The changes that a build adds to its base, in order. The last is its own."""
@@ -312,20 +371,11 @@ class State(Struct, kw_only=True, dict=True):
             else build.candidate
         )
 
-    def subtree(self, candidate: Candidate) -> Iterator[Candidate]:
-        """`candidate` and all on top of it, parents first, but for branches that are already void."""
-        stack, candidates = [candidate.id], self.candidates
-        while stack:
-            if not (top := candidates[stack.pop()]).void:
-                stack += top.children.values()
-                yield top
+    def has_failed(self, change: Change) -> bool:
+        """Whether a test has failed in any chain build of it."""
+        return any(build.kind == "chain" and build.has_failed_a_test for build in self.builds_of(change))
 
-    def live(self) -> list[Build]:
-        """The waiting and running builds, oldest first."""
-        return [*map(self.builds.__getitem__, sorted(self.live_builds))]
-
-    def builds_of(self, owner: Candidate | Change) -> list[Build]:
-        return [*filter(None, map(self.builds.get, owner.builds))] if owner.builds else []
+    # ── Which jobs and tests does a build run? ──
 
     def jobs_of(self, candidate: Candidate) -> str:
         """The digest of the jobs in its tree."""
@@ -337,45 +387,74 @@ class State(Struct, kw_only=True, dict=True):
             return candidate.jobs, candidate.replaces
         return (self.jobs_of(candidate),)
 
+    def can_run(self, digest: str) -> bool:
+        return digest == self.job or digest in self.job_sets
+
     def ran_jobs_of(self, build: Build, candidate: Candidate) -> bool:
-        """For a chain build of the candidate, or on top of it."""
+        """Whether a chain build of the candidate, or on top of it, ran the jobs that it must pass."""
         if build.candidate == candidate.id or not candidate.jobs:
             return True
         return not candidate.replaces and candidate.jobs in self.sets_of(self.candidates[build.candidate])
 
-    def can_run(self, digest: str) -> bool:
-        return digest == self.job or digest in self.job_sets
+    def selects_what_failed(self, build: Build, candidate: Candidate) -> bool:
+        """Whether a build of the candidate, or on top of it, runs every test that may have failed for it."""
+        if self.job_rules and not self.ran_jobs_of(build, candidate):
+            return False
+        if not self.selects_tests:
+            return True
+        if self.has_lost_base(candidate.change) and not self.has_lost_base(build.change):
+            return False
+        failed = (each for each in self.chain_builds(candidate) if each.may_have_failed)
+        return all(self.selects_all_of(build, each) for each in failed)
 
-    def chain_builds(self, candidate: Candidate) -> Sequence[Build]:
-        return self.indexes.chain_builds.get(candidate.id, ())
+    def selects_all_of(self, build: Build, other: Build) -> bool:
+        """Whether it runs every test that the other does, apart from their changes'. See `diffs`."""
+        if self.shows_every_file and build.may_select and not other.may_select:
+            return False
+        return not self.selects_tests or (build.base_depth <= other.base_depth and build.runs_jobs_of(other))
+
+    def has_lost_base(self, change: int | None) -> bool:
+        """Whether its builds and controls must show every file and run every job. See `diffs`."""
+        return (known := self.changes.get(change or 0)) is not None and known.has_lost_base
+
+    # ── Which passes can land a candidate? `rules` and the policies both ask. ──
 
     def passed(self, candidate: Candidate) -> Build | None:
-        """A pass of its own that can land it."""
+        """A pass of the candidate itself that can land it."""
         for build in self.chain_builds(candidate):
             if build.state == "passed" and self.selects_what_failed(build, candidate):
                 return build if self.can_land(build, candidate) else None
         return None
 
     def pass_in_trouble(self, candidate: Candidate) -> Build | None:
-        """Such a pass that did not begin while main may still have been well."""
-        late = (each for each in self.chain_builds(candidate) if each.started_index > self.doubt.well_until)
+        """Such a pass that began after main had begun to fail. It may be the pass of main's fix."""
+        late = (
+            each for each in self.chain_builds(candidate) if each.started_index > self.main_trouble.well_until
+        )
         return next(
             (each for each in late if each.state == "passed" and self.can_land(each, candidate)), None
         )
 
-    def has_failed(self, change: Change) -> bool:
-        """Whether a test has failed in any chain build of it."""
-        return any(build.kind == "chain" and build.binds for build in self.builds_of(change))
+    def can_land(self, build: Build, candidate: Candidate) -> bool:
+        """Whether a build of the candidate, or on top of it, can land the candidate if it passes.
 
-    def is_outvoted(self, candidate: Candidate) -> bool:
+        It must run every test that has failed there, and the candidate must have passes enough for its
+        failures.
+        """
+        if candidate.broken or (build.state == "passed" and self.lacks_passes(candidate)):
+            return False
+        return self.selects_what_failed(build, candidate)
+
+    def lacks_passes(self, candidate: Candidate) -> bool:
         """Whether it and the trees on top have yet to pass often enough to make up for its failures."""
         return self.passes_lacking(candidate) > 0
 
     def passes_lacking(self, candidate: Candidate) -> int:
+        """How many more passes it needs, so that luck lands no tree that has failed. See `tally`."""
         change = self.changes.get(candidate.change or 0)
         if candidate.landed or not change:
             return 0
-        if not (change.id in self.indexes.troubled or change.inherited.passes or change.owed_by_tree):
+        if not (change.id in self.indexes.with_failures or change.inherited.passes or change.owed_by_tree):
             return 0
         counted = self._tally(candidate)
         earlier = change.owed_besides(candidate.tree).given(counted.longest_pass)
@@ -384,43 +463,7 @@ class State(Struct, kw_only=True, dict=True):
 
     def may_pass_by_luck(self, candidate: Candidate) -> bool:
         """Whether it has failed more than once, and has yet to make up for that."""
-        return self._tally(candidate).failures > 1 and self.is_outvoted(candidate)
-
-    def passes_left_by(self, failed: Iterable[Candidate]) -> PassesOwed:
-        """What a change still owes once these trees are void, if nothing but it can have failed them."""
-        left = (self._tally(each).left for each in failed if self.thresholds.passes_per_failure > 1)
-        return max(left, key=lambda each: each.passes, default=NOTHING_OWED)
-
-    def passes_left_by_verdict(self, deciding: Build) -> PassesOwed:
-        """A proof has failures enough for the most. So a push knows this, whatever ends while it is made."""
-        if self.thresholds.passes_per_failure == 1 or deciding.reason not in ("tests", "timeout"):
-            return NOTHING_OWED
-        return PassesOwed(
-            MOST_PASSES, deciding.seconds if deciding.reason == "timeout" else 0.0, deciding.owed_shards
-        )
-
-    def _tally(self, candidate: Candidate) -> Tally:
-        """Its change's failures on an equal tree count too, though those builds are void."""
-        limits, of_tree = self.thresholds, self.indexes.trees[candidate.tree]
-        if not 0 < limits.outvoted_from <= of_tree or not candidate.tree:
-            return Tally()
-        own = self.builds_of(candidate)
-        if len(own) < of_tree:
-            own += self._failures_of_twins(candidate)
-        own = [each for each in own if each.state != "passed" or self.selects_what_failed(each, candidate)]
-        return tally(own, self._controls_of(own, candidate.change), limits, self.flaky_tests)
-
-    def _controls_of(self, builds: Sequence[Build], change: int | None) -> Iterator[Build]:
-        parents = {self.candidates[each.candidate].parent or 0 for each in builds}
-        for id in parents & self.candidates.keys():
-            yield from (each for each in self.builds_of(self.candidates[id]) if each.subject == change)
-
-    def _failures_of_twins(self, candidate: Candidate) -> Iterator[Build]:
-        for build in self.builds_of(self.changes.get(candidate.change or 0, candidate)):
-            is_another = build.state == "failed" and build.candidate != candidate.id
-            is_alike = is_another and build.job in self.sets_of(candidate)
-            if is_alike and self.candidates[build.candidate].tree == candidate.tree:
-                yield build
+        return self._tally(candidate).failures > 1 and self.lacks_passes(candidate)
 
     def passes_on_top(self, candidate: Candidate, most: int) -> int:
         """How many chain builds of later changes have passed with it, and ran whatever had failed it."""
@@ -441,38 +484,63 @@ class State(Struct, kw_only=True, dict=True):
             if below.id in known:
                 known[below.id].append(passed.id)
 
-    def can_land(self, build: Build, candidate: Candidate) -> bool:
-        """Whether a build of the candidate, or on top of it, selects every test that has failed for it.
+    def passes_left_by(self, failed: Iterable[Candidate]) -> PassesOwed:
+        """What a change still owes once these trees are void, if nothing but it can have failed them."""
+        left = (self._tally(each).left for each in failed)
+        return max(left, key=lambda each: each.passes, default=NOTHING_OWED)
 
-        A pass must not be outvoted either.
+    def passes_left_by_verdict(self, deciding: Build) -> PassesOwed:
+        """What a failed change leaves to the next approval of its commit.
+
+        A proof always has failures enough for the most. So a push knows this, whatever ends while it is made.
         """
-        if candidate.broken or (build.state == "passed" and self.is_outvoted(candidate)):
-            return False
-        return self.selects_what_failed(build, candidate)
+        if deciding.reason not in ("tests", "timeout"):
+            return NOTHING_OWED
+        return PassesOwed(
+            MOST_PASSES, deciding.seconds if deciding.reason == "timeout" else 0.0, deciding.owed_shards
+        )
 
-    def selects_what_failed(self, build: Build, candidate: Candidate) -> bool:
-        if self.job_rules and not self.ran_jobs_of(build, candidate):
-            return False
-        if not self.selects_tests:
-            return True
-        failed = (each for each in self.chain_builds(candidate) if each.may_have_failed)
-        return all(self.selects_all_of(build, each) for each in failed)
+    def _tally(self, candidate: Candidate) -> Tally:
+        """Weighs its results, and its change's failures on an equal tree, though those builds are void."""
+        limits, of_tree = self.thresholds, self.indexes.trees[candidate.tree]
+        if not (of_tree and candidate.tree):
+            return Tally()
+        own = self.builds_of(candidate)
+        if len(own) < of_tree:
+            own += self._failures_of_twins(candidate)
+        own = [each for each in own if each.state != "passed" or self.selects_what_failed(each, candidate)]
+        return tally(own, self._controls_of(own, candidate.change), limits, self.flaky_tests)
 
-    def selects_all_of(self, build: Build, other: Build) -> bool:
-        """Whether it runs every test that the other does, apart from their changes'. See `diffs`."""
-        if self.shows_every_file and build.may_select and not other.may_select:
-            return False
-        return not self.selects_tests or (build.base_depth <= other.base_depth and build.runs_jobs_of(other))
+    def _controls_of(self, builds: Sequence[Build], change: int | None) -> Iterator[Build]:
+        parents = {self.candidates[each.candidate].parent or 0 for each in builds}
+        for id in parents & self.candidates.keys():
+            yield from (each for each in self.builds_of(self.candidates[id]) if each.subject == change)
 
-    def with_parents(self, change: Change) -> list[Change]:
-        """A queued change and all the queued ones that it needs, in queue order."""
-        found, stack, seen = {change.id: change}, [change], {change.id}
-        while stack:
-            # In a deep stack, each needs all those below it.
-            seen |= (needs := set(stack.pop().needs) - seen)
-            for need in needs:
-                parent = self.changes.get(need)
-                if parent and parent.state == "queued":
-                    found[need] = parent
-                    stack.append(parent)
-        return sorted(found.values(), key=lambda member: member.place)
+    def _failures_of_twins(self, candidate: Candidate) -> Iterator[Build]:
+        for build in self.builds_of(self.changes.get(candidate.change or 0, candidate)):
+            is_another = build.state == "failed" and build.candidate != candidate.id
+            is_alike = is_another and build.job in self.sets_of(candidate)
+            if is_alike and self.candidates[build.candidate].tree == candidate.tree:
+                yield build
+
+    # ── Indexes and ids, across the gaps that restores leave. ──
+
+    def event_index(self, record: int) -> int:
+        """What clients and the origin call a record. It skips the indexes that lost records may have had."""
+        return record + next((more for first, more in reversed(self.skipped_events) if record >= first), 0)
+
+    def last_record_through(self, event: int) -> int:
+        """The last record whose `event_index` is no higher."""
+        last = event
+        for first, more in self.skipped_events:
+            if last >= first:
+                last = max(first - 1, event - more)
+        return last
+
+    def oldest_of_last_builds(self, count: int) -> int:
+        """The id at which the last `count` builds begin."""
+        oldest = self.next_build - count
+        for first, end in reversed(self.skipped_builds):
+            if oldest < end:
+                oldest -= end - first
+        return max(1, oldest)

@@ -4,9 +4,9 @@ from msgspec import Struct
 
 
 class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
-    """The defaults are what a term without them used, as in formats 1 to 4. Tune `THRESHOLDS` instead."""
+    """A term that has not recorded one of these gets its default. So tune `THRESHOLDS`, and leave these."""
 
-    # In rounds of builds of main. One may be a flake.
+    # Main is red once so many rounds of its builds have failed, since one may be a flake.
     red_after_failures: int = 2
 
     # A timeout is excused once a pass has been nearly as silent.
@@ -22,40 +22,39 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     # Builds meet an outage at about the same point of their run. One that got this much further did not.
     outage_further_factor: float = 1.25
     outage_neighbours: int = 5000
-    # Such rows excuse so many builds of one tree at most, or its proof might never end. With 0, any number.
-    most_guessed_excuses: int = 0
+    # Such rows excuse so many builds of one tree at most, or its proof might never end.
+    most_guessed_excuses: int = 24
     # So many early failures, with one of main among them, are an outage at once. With 0, none are.
-    early_failures: int = 0
-    # In runs: how soon such a failure comes, and how long an outage may last before main is found red.
+    early_failures: int = 3
+    # A failure is early within this share of a run. An outage may last the next share before main is found
+    # red.
     early_within: float = 0.15
     longest_outage: float = 0.5
-    # In runs, beside `outage_further_factor`. Jobs that fail within seconds differ by more than any factor.
+    # This share of a run is added to that factor, since jobs that fail in seconds differ by more than any
+    # factor.
     outage_margin: float = 0.01
-    # Main is also found red by the next one after so many, if the same change has been first all along.
+    # After so many outages, the next one turns main red, if the same change has been first all along.
     most_outages: int = 6
 
-    # Run times, and the rates of flakes and losses, are learnt from so many.
+    # Run times, and the rates of flakes and losses, are learnt from so many runs.
     recent_runs: int = 100
-    # Of the latest pass, in the usual run time.
+    # The latest pass has this weight in the usual run time.
     run_time_weight: float = 0.1
     # Until a build has passed, nothing is known of how long a run takes.
     assumed_run_seconds: float = 1200.0
     # With quicker jobs, most of a wait is for merges, checkouts and pushes.
     least_run_seconds: float = 30.0
     remembered_flaky_tests: int = 500
-    # Of commits that have left the queue, and may be approved again.
+    # So many commits that failed by a timeout get a longer limit if they are approved again.
     remembered_timeouts: int = 100
 
-    # Only the results of whole builds prove a change broken, or a machine sound.
-    whole_results: bool = False
-    # A tree that has failed so often lands only once it has passed as often. With 0, one pass is enough.
-    outvoted_from: int = 0
-    # A failure that is no known flake takes so many passes. With 1, no scout's failure counts.
-    passes_per_failure: int = 1
-    # Of those failures, for each that an outage explains, and each like failure of a control.
+    # Before a tree lands, it needs so many passes for each failure that is no known flake.
+    passes_per_failure: int = 2
+    # So many of those failures are forgiven for each that an outage explains, and for each like one of a
+    # control.
     forgiven_failures: int = 4
-    # The longest pass beyond this is never forgotten. It is the fixed limit of a job. With 0, none is kept.
-    long_pass_seconds: float = 0.0
+    # The longest pass beyond this is never forgotten. It is the fixed limit of a job.
+    long_pass_seconds: float = 7200.0
 
     # This score of passes overturns a verdict. With 0, no failed tree is built again. See `appeals.model`.
     passes_to_overturn: int = 0
@@ -69,17 +68,9 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     appeal_grace_seconds: float = 3 * 86_400.0
     # A verdict that is still pending after so long lapses.
     pending_seconds: float = 86_400.0
-    # Beyond so many, the oldest ends early.
+    # Beyond so many appeals, the oldest ends early.
     most_appeals: int = 10_000
 
 
-# Those of each new term.
-THRESHOLDS = Thresholds(
-    whole_results=True,
-    outvoted_from=1,
-    passes_per_failure=2,
-    most_guessed_excuses=24,
-    early_failures=3,
-    long_pass_seconds=7200.0,
-    passes_to_overturn=11,
-)
+# Each new term records these. The verdicts of a term that knew no appeals get none in a replay.
+THRESHOLDS = Thresholds(passes_to_overturn=11)

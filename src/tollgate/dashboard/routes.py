@@ -1,9 +1,14 @@
-"""Serves the dashboard's files. They hold no data, so they need no token."""
+"""Serves the dashboard's files. They hold no data, so they need no token.
+
+A page of any site may read the API, if it has a token. Only the gate's own pages may change anything. The
+gate sets no cookies, so another site has no token to send. But a proxy in front of it may turn its own cookie
+into one, so the sender's site is checked too.
+"""
 
 import hashlib
 import html
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from http import HTTPStatus
 from importlib import resources
 from pathlib import PurePath
@@ -13,7 +18,6 @@ from aiohttp.typedefs import Handler
 from yarl import URL
 
 from tollgate.base.errors import TollgateError
-from tollgate.dashboard.other_sites import limit_other_sites
 
 CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
 # Trusted Types makes the browser refuse any string that a script would have it parse as HTML.
@@ -26,6 +30,9 @@ HEADERS = {"X-Content-Type-Options": "nosniff", "Referrer-Policy": "no-referrer"
 CROWDED = "Tollgate-Crowded"
 STATIC = resources.files(__package__) / "static"
 ERROR_PAGE = (resources.files(__package__) / "error.html").read_text()
+
+# A browser lets no other site send this, since no preflight allows it. A proxy may have rewritten Host.
+OWN_PAGE = "Tollgate-Own-Page"
 
 
 def add_routes(app: web.Application, coordinators: Iterable[str] = ()) -> None:
@@ -57,7 +64,7 @@ def add_routes(app: web.Application, coordinators: Iterable[str] = ()) -> None:
 
 @web.middleware
 async def errors_as_pages(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """For the server in front of several gates, when a browser asks for one that does not run."""
+    """Shows an error as a page, when a browser asks the front for a gate that does not run."""
     try:
         return await handler(request)
     except TollgateError as error:
@@ -91,3 +98,39 @@ def _serving(body: bytes, content_type: str, common: dict[str, str]) -> Handler:
         return web.Response(body=body, content_type=content_type, charset="utf-8", headers=headers)
 
     return serve
+
+
+def limit_other_sites(app: web.Application, own_origins: Collection[str], exposed_header: str) -> None:
+    allowed = {
+        "Access-Control-Allow-Origin": "*",
+        "Access-Control-Allow-Headers": "Authorization, Tollgate-Seen",
+        "Access-Control-Expose-Headers": f"Date, {exposed_header}",
+        "Access-Control-Max-Age": "7200",
+    }
+
+    def may_send(request: web.Request, method: str) -> bool:
+        # A page that has lost its coordinator uses another. It may come from a load balancer that is unknown.
+        origin = request.headers.get("Origin")
+        if method in ("GET", "HEAD") or origin is None or origin in own_origins:
+            return True
+        # Browsers send this only over TLS and to loopback.
+        if site := request.headers.get("Sec-Fetch-Site"):
+            return site == "same-origin"
+        return OWN_PAGE in request.headers or origin.partition("://")[2] == request.host
+
+    @web.middleware
+    async def check(request: web.Request, handler: Handler) -> web.StreamResponse:
+        asked = request.method == "OPTIONS" and request.headers.get("Access-Control-Request-Method")
+        if not may_send(request, asked or request.method):
+            raise web.HTTPForbidden(text="a page of another site may only read: use the gate's own dashboard")
+        if asked:
+            return web.Response(status=204, headers=allowed | {"Access-Control-Allow-Methods": asked})
+        return await handler(request)
+
+    async def let_it_be_read(request: web.Request, response: web.StreamResponse) -> None:
+        is_a_pages = "Origin" in request.headers and request.path.startswith("/v1/")
+        if is_a_pages and may_send(request, request.method):
+            response.headers.update(allowed)
+
+    app.middlewares.append(check)
+    app.on_response_prepare.append(let_it_be_read)

@@ -23,7 +23,7 @@ async def gather_callers(forge: Forge, sync_seconds: float) -> None:
 async def read_each(
     read: Callable[[Sequence[int]], Awaitable[list[T]]], numbers: Sequence[int]
 ) -> dict[int, T | ForgeError]:
-    """In one batch. If that fails, each by itself."""
+    """Reads them in one batch. If that fails, it reads each by itself."""
 
     async def read_one(number: int) -> T | ForgeError:
         try:

@@ -15,26 +15,22 @@ from aiohttp import web
 from tollgate.api.schemas import READING_FORGE, ApprovalRequest, ChangeView
 from tollgate.base.config import Config
 from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
-from tollgate.forge.claims import AT_ONCE, Claims
 from tollgate.forge.clearance import Clearance
 from tollgate.forge.eligibility import Eligibility
-from tollgate.forge.entry import Entry
-from tollgate.forge.interface import Commits, CopyLfs, Deferred, ForgeError, GateService, Pull, Vetted
+from tollgate.forge.entry import Entry, ReturnCheck
+from tollgate.forge.interface import Commits, CopyLfs, Deferred, ForgeError, Pull, ServiceForBridge
 from tollgate.forge.memory import Memory, Rows
 from tollgate.forge.messages import Messages
+from tollgate.forge.ownership import AT_ONCE, Ownership
 from tollgate.forge.reconciler import Reconciler
 from tollgate.forge.registry import checks_on, open_forge, settings_of
-from tollgate.forge.request_log import RequestLog
-from tollgate.forge.returns import ReturnCheck
+from tollgate.forge.request_log import RequestLog, WebhookNotes
 from tollgate.forge.rewinds import Rewinds
 from tollgate.forge.stack_reader import StackReader
-from tollgate.forge.terms import Terms
+from tollgate.forge.terms import Terms, Watched
 from tollgate.forge.ticker import Ticker
-from tollgate.forge.tries import TryCommands
+from tollgate.forge.tries import TryCommands, TryMessages
 from tollgate.forge.troubles import Troubles
-from tollgate.forge.try_messages import TryMessages
-from tollgate.forge.watched import Watched
-from tollgate.forge.webhook_notes import WebhookNotes
 from tollgate.runtime.net import json_response
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
@@ -64,7 +60,7 @@ class Bridge:
         config: Config,
         tokens: Tokens,
         session: aiohttp.ClientSession,
-        service: GateService,
+        service: ServiceForBridge,
         commits: Commits,
         rows: Rows,
         copy_lfs: CopyLfs,
@@ -75,19 +71,19 @@ class Bridge:
         self._service, self._settings = service, settings
         self._retry_seconds = min(settings.sync_seconds, LONGEST_RETRY_SECONDS)
         terms = Terms(forge.name, settings, branch, forge.clock)
-        self._claims = claims = Claims(
+        self._ownership = ownership = Ownership(
             forge, commits, memory, settings.sync_seconds, lambda each: self._add(self._due, each)
         )
         self._requests = requests = RequestLog(forge, terms, memory)
-        self._webhooks = webhooks = WebhookNotes(forge, requests, claims, memory)
-        eligibility = Eligibility(forge, terms, requests, commits, claims)
-        stacks = StackReader(forge, service, commits, claims, eligibility, branch)
+        self._webhooks = webhooks = WebhookNotes(forge, requests, ownership, memory)
+        eligibility = Eligibility(forge, terms, requests, commits, ownership)
+        stacks = StackReader(forge, service, commits, ownership, eligibility, branch)
         self._rewinds, self._main = Rewinds(forge, commits, memory), ""
         self.clearance = Clearance(
-            service, terms, eligibility, claims, webhooks, stacks, self._rewinds, settings
+            service, terms, eligibility, ownership, webhooks, stacks, self._rewinds, settings
         )
-        self._entry = Entry(forge, service, terms, eligibility, claims, stacks, self._rewinds, copy_lfs)
-        self.returns = ReturnCheck(terms, eligibility, self._entry, claims, webhooks, settings)
+        self._entry = Entry(forge, service, terms, eligibility, ownership, stacks, self._rewinds, copy_lfs)
+        self.returns = ReturnCheck(terms, eligibility, self._entry, ownership, webhooks, settings)
         messages = Messages(config.dashboard_url, settings, config.name_among_several)
         self._watched = Watched(terms)
         # A dry run would write over what the live gate shows.
@@ -106,7 +102,7 @@ class Bridge:
             stacks.held,
         )
         self._held = stacks.held
-        self._ticker = Ticker(forge, service, messages, self._watched, claims.spells.unconfirmed)
+        self._ticker = Ticker(forge, service, messages, self._watched, ownership.outages.unconfirmed)
         # Ordered sets of pull requests, the most urgent first: a withdrawal races a landing.
         self._due: dict[int, None] = {}
         self._news: dict[int, None] = {}
@@ -135,12 +131,10 @@ class Bridge:
 
     @property
     def notices(self) -> list[str]:
-        return (
-            self._troubles.notices
-            + (self.checks.notices if self.checks else [])
-            + self._problems
-            + [READING_FORGE] * (time.monotonic() < self._starting_until)
-        )
+        notices = [*self._troubles.notices, *(self.checks.notices if self.checks else ()), *self._problems]
+        if time.monotonic() < self._starting_until:
+            notices.append(READING_FORGE)
+        return notices
 
     @property
     def stall(self) -> str | None:
@@ -161,7 +155,7 @@ class Bridge:
             self._add(self._due, hint.news)
             self._moved.update(hint.moved)
             self._has_moved.set()
-        await self._claims.note_webhook(hint.subject, hint.comments)
+        await self._ownership.note_webhook(hint.subject, hint.comments)
         return json_response({}, 202)
 
     def now(self) -> float:
@@ -169,13 +163,13 @@ class Bridge:
         return self._forge.clock.earliest(time.time())
 
     def adopt(self, change: ChangeView) -> None:
-        """For what a token has queued, which may end before the queue is next read."""
+        """Follows a change that a token has queued, which may end before the queue is next read."""
         if number := self._watched.adopt(change):
             self._watched.add(change.id, number)
             self._add(self._news, [number])
 
     async def call_off_return(self, change: ChangeView) -> ChangeView | None:
-        """As `Reconciler.call_off_return`."""
+        """See `Reconciler.call_off_return`. The pull request is then told."""
         if last := await self._reconciler.call_off_return(change):
             self._add(self._news, filter(None, [change.pull]))
         return last
@@ -184,8 +178,8 @@ class Bridge:
         """Has the pull request told what has become of a change since its ending."""
         self._watched.add(change, number)
 
-    async def vet(self, request: ApprovalRequest) -> Vetted:
-        """For an approval by a token. Raises unless the commit's pull request may merge."""
+    async def vet(self, request: ApprovalRequest) -> tuple[Pull, tuple[int, ...]]:
+        """Vets an approval by a token. It raises unless the commit's pull request may merge."""
         if not self._is_started:
             raise Unavailable(
                 self._troubles.of("sync") or "the forge's rules have not been read yet: try again"
@@ -196,7 +190,7 @@ class Bridge:
             )
         for seconds in LAG_SECONDS:
             await asyncio.sleep(seconds)
-            await self._claims.catch_up()
+            await self._ownership.catch_up()
             if request.commit in self._forge.heads.values():
                 break
         return await self._entry.vet(request.commit)
@@ -205,13 +199,13 @@ class Bridge:
         return await self._forge.pull(number)
 
     async def require_not_taken_off(self, commits: Iterable[str], approved_at: float) -> None:
-        """For a retry. Only the forge's log shows what came and went between two readings of main."""
+        """A retry asks this, since only the forge's log shows what came and went between reads of main."""
         since = int(self._forge.clock.earliest(approved_at))
         if obstacle := await self._rewinds.obstacle(sorted(commits), since):
             raise Conflict(obstacle)
 
     async def require_unheld(self, commit: str) -> None:
-        """For an admin. Approving a queued commit again would not free its change of the forge's rules."""
+        """An admin who approves a queued commit again would not free its change of the forge's rules."""
         change = await self._service.latest(commit)
         if (
             change
@@ -255,13 +249,13 @@ class Bridge:
         await self._requests.note_settings(self._settings)
         queue = await self._ticker.read_queue()
         ended = (await self._service.changes(None, 0, RECENT_ENDINGS, True)).changes
-        await self._claims.catch_up()
+        await self._ownership.catch_up()
         await self._webhooks.catch_up()
         known = {each.id: number for each in (*queue, *ended) if (number := self._watched.adopt(each))}
         for id, number in known.items():
             self._ticker.follow(id, number)
         self._inherited = {each.id: known[each.id] for each in queue if each.id in known}
-        self._add(self._backlog, [*known.values(), *self._claims.first_news])
+        self._add(self._backlog, [*known.values(), *self._ownership.first_news])
         self._is_started = True
 
     async def _learn_heads(self) -> None:
@@ -271,16 +265,16 @@ class Bridge:
             self._has_moved.clear()
             while batch := [self._moved.pop() for _ in range(min(AT_ONCE, len(self._moved)))]:
                 with self._troubles.noting("heads"):
-                    await self._claims.read(batch)
+                    await self._ownership.read(batch)
 
     async def _sync(self) -> float:
-        await self._claims.catch_up()
+        await self._ownership.catch_up()
         await self._webhooks.catch_up()
         self._has_synced.set()
         return self._settings.sync_seconds
 
     async def _keep_up(self) -> float:
-        """After each sync. It can take minutes, and a sync that waited for it would count as blind."""
+        """Follows each sync. It can take minutes, and a sync that waited for it would count as blind."""
         await self._has_synced.wait()
         self._has_synced.clear()
         self._syncs += 1
@@ -288,12 +282,14 @@ class Bridge:
         if self._syncs in SYNCS_OF_REPEATS and self._forge.has_spare_quota:
             told = (number for id, number in self._inherited.items() if id not in self._watched.numbers)
             self._add(self._backlog, told)
-        self._sweep_due |= self._syncs % SYNCS_PER_SWEEP == 0
+        if self._syncs % SYNCS_PER_SWEEP == 0:
+            self._sweep_due = True
         if self._syncs % SYNCS_PER_RETRY == 0 or (self._problems and self._forge.has_spare_quota):
             before = self._problems
             with self._troubles.noting("settings"):
                 self._problems = (await self._forge.check()).problems
-            self._sweep_due |= before != self._problems
+            if before != self._problems:
+                self._sweep_due = True
             if self._forge.has_spare_quota:
                 self._add(self._backlog, sorted(self._unsettled))
                 if self._sweep_due:
@@ -312,7 +308,7 @@ class Bridge:
         """An open pull request may share the green status of a squash, which main may just have undone."""
         try:
             if (main := await self._rewinds.follow_main()) != self._main:
-                for number, head in self._claims.shared_heads.items():
+                for number, head in self._ownership.shared_heads.items():
                     if (latest := await self._service.latest(head)) and latest.state == "merged":
                         self._add(self._news, [number])
                 self._main = main

@@ -60,7 +60,7 @@ class CheckSource(Protocol):
         """
 
     def in_webhook(self, body: bytes) -> tuple[str, CheckResult] | None:
-        """With its commit."""
+        """Returns the commit that the webhook is about, and the result."""
 
     async def cancel(self, commit: str) -> None:
         """Stops the runs of the forge's own CI, if it has a call for that."""
@@ -80,7 +80,7 @@ def is_by(result: CheckResult, account: str) -> bool:
 
 
 def of_one_job(history: Sequence[CheckResult]) -> list[CheckResult]:
-    """Of one check. Only its link tells whose a plain status is, and nothing shows a job that is queued."""
+    """Takes one check's reports. Only its link tells whose a status is, and no queued job shows."""
     plain = [each for each in history if not (each.run or each.is_awaited or each.rules_out_a_pass)]
     passes = [each for each in plain if each.state == "passed"]
     queued = [each for each in plain if _is_queue(each.url) and all(each.url != own.url for own in passes)]
@@ -110,7 +110,7 @@ def _is_queue_of(link: str, run: str) -> bool:
 
 
 def outcome(history: Sequence[CheckResult]) -> CheckResult:
-    """Of one check. Its first ending other than a pass stands for good, and a pass needs every run's."""
+    """A check's first ending other than a pass stands for good, and a pass needs every run's."""
     if ending := next((each for each in history if each.rules_out_a_pass), None):
         return ending
     latest = {each.run: each for each in history}

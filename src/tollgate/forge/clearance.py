@@ -24,14 +24,14 @@ from tollgate.base.config import ForgeSettings
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.base.wording import duration
 from tollgate.forge.batches import read_each
-from tollgate.forge.blind_spells import ASK_AGAIN
-from tollgate.forge.claims import Claims
 from tollgate.forge.eligibility import Eligibility, Finding
-from tollgate.forge.interface import ForgeError, GateService, Judged
+from tollgate.forge.interface import ForgeError, Judged, ServiceForBridge
+from tollgate.forge.outage_windows import ASK_AGAIN
+from tollgate.forge.ownership import Ownership
+from tollgate.forge.request_log import WebhookNotes
 from tollgate.forge.rewinds import Rewinds
 from tollgate.forge.stack_reader import StackReader
 from tollgate.forge.terms import MAY_RETURN, Approved, Terms
-from tollgate.forge.webhook_notes import WebhookNotes
 from tollgate.runtime.tasks import both
 
 log = structlog.get_logger()
@@ -54,10 +54,10 @@ class _Answer(Struct):
 
 @dataclass
 class Clearance:
-    _service: GateService
+    _service: ServiceForBridge
     _terms: Terms
     _eligibility: Eligibility
-    _claims: Claims
+    _ownership: Ownership
     _webhooks: WebhookNotes
     _stacks: StackReader
     _rewinds: Rewinds
@@ -106,7 +106,7 @@ class Clearance:
         return (answer.refused | answer.waiting | answer.unread).get(change.id, answer.outage)
 
     async def withdraw_if_merged(self, change: Approved) -> bool:
-        """Before a verdict of conflict. False, after a while, if that must wait for the forge."""
+        """Precedes a verdict of conflict. It returns False, after a while, if that must wait."""
         try:
             async with asyncio.timeout(self._answer_seconds):
                 (judged,) = await self._eligibility.judge([change.pull or 0])
@@ -137,7 +137,7 @@ class Clearance:
         if not (self._holds or self._outage):
             return
         # All that must be asked for again wait together, or each would stop the queue and restart its builds.
-        unconfirmed = self._claims.spells.unconfirmed if ASK_AGAIN in self._holds.values() else {}
+        unconfirmed = self._ownership.outages.unconfirmed if ASK_AGAIN in self._holds.values() else {}
         held = [await self._service.change(id) for id in {*self._holds, *self._stopped, *unconfirmed}]
         for id in [each.id for each in held if each.state != "queued"]:
             unconfirmed.pop(id, None)
@@ -149,11 +149,11 @@ class Clearance:
             self._answer_seconds = max(self._answer_seconds, 2 * (time.monotonic() - began))
         self._hold(held, answer, may_pause=bool(self._outage))
         waited = duration(self._settings.hold_seconds)
-        overdue = {
-            id: MAY_RETURN * (id in answer.may_return) + f"after {waited} of waiting, {why}"
-            for id, why in answer.waiting.items()
-            if time.monotonic() - self._held_since[id] >= self._settings.hold_seconds
-        }
+        overdue = {}
+        for id, why in answer.waiting.items():
+            if time.monotonic() - self._held_since[id] >= self._settings.hold_seconds:
+                note = f"after {waited} of waiting, {why}"
+                overdue[id] = MAY_RETURN + note if id in answer.may_return else note
         for id, why in (answer.refused | overdue).items():
             # It may have ended meanwhile.
             with contextlib.suppress(Conflict):
@@ -183,7 +183,7 @@ class Clearance:
         answer = _Answer()
         try:
             try:
-                await both(self._claims.catch_up(), self._webhooks.catch_up())
+                await both(self._ownership.catch_up(), self._webhooks.catch_up())
             except Unavailable as error:
                 answer.outage = str(error)
             numbers = {change.id: number for change in changes if (number := self._terms.number_of(change))}

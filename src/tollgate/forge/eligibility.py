@@ -7,10 +7,10 @@ from dataclasses import dataclass
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tollgate.forge.blind_spells import ASK_AGAIN, MERGED_UNSEEN
-from tollgate.forge.claims import Claims
 from tollgate.forge.interface import Commits, Event, Forge, Judged, Pull, Push, Ruling
 from tollgate.forge.messages import PLEASE_ASK, comments_by
+from tollgate.forge.outage_windows import ASK_AGAIN, MERGED_UNSEEN
+from tollgate.forge.ownership import Ownership
 from tollgate.forge.request_log import RequestLog
 from tollgate.forge.terms import Approved, Terms, came_back_from
 from tollgate.forge.timeline import Stop, is_cancel, without_its_merge
@@ -35,14 +35,14 @@ class Eligibility:
     _terms: Terms
     _requests: RequestLog
     _commits: Commits
-    _claims: Claims
+    _ownership: Ownership
 
     async def judge(self, numbers: Sequence[int]) -> list[Judged]:
         return [await self.complete(each) for each in await self._forge.judge(numbers)] if numbers else []
 
     async def complete(self, judged: Judged) -> Judged:
         """Adds what earlier readings and webhooks showed, and the objections on any twin."""
-        await self._claims.note_comments(judged.pull)
+        await self._ownership.note_comments(judged.pull)
         await self._share_objections(judged.pull)
         pull, ruling = await self._requests.with_objections(judged.pull), judged.ruling
         speakers = self._terms.timeline(pull).speakers
@@ -60,12 +60,12 @@ class Eligibility:
     async def _unanswered_change(self, judged: Judged, token_asked_at: float = math.inf) -> float:
         """When it or a twin changed unseen, if that was after its last request. Else 0."""
         requests = [each.event.at for each in self._requests.current_signals(judged) if not each.void]
-        changed_at = await self._claims.spells.changed_at(await self._with_twins(judged.pull))
+        changed_at = await self._ownership.outages.changed_at(await self._with_twins(judged.pull))
         return changed_at if max(requests, default=token_asked_at) < changed_at else 0
 
     async def _with_twins(self, pull: Pull) -> set[int]:
         """Even a twin that has been closed has its say."""
-        past = (await self._claims.of([pull.head]))[pull.head].heads
+        past = (await self._ownership.of([pull.head]))[pull.head].heads
         return {pull.number, *past, *self._twins(pull.number, pull.head)}
 
     async def _share_objections(self, pull: Pull) -> None:
@@ -81,7 +81,7 @@ class Eligibility:
 
     async def _objections(self, other: Pull, pull: Pull) -> list[Event]:
         """Those on the other that are about this one's head."""
-        await self._claims.note_comments(other)
+        await self._ownership.note_comments(other)
         other = await self._requests.with_objections(other)
         branch = self._terms.branch
         found = self._terms.timeline(other).objections(branch) if other.head == pull.head else []
@@ -157,11 +157,11 @@ class Eligibility:
                 if self._is_asked_for(twin) and twin.pull.head == change.commit and not twin.ruling.blocker:
                     return await self._finding(change, twin, "")
             return self._ask_again(change, judged.pull, at)
-        self._claims.spells.unconfirmed.pop(change.id, None)
+        self._ownership.outages.unconfirmed.pop(change.id, None)
         return Finding(refusal, judged.ruling.pending or judged.ruling.unsettled, judged.pull)
 
     async def unless_unanswered(self, change: Approved, finding: Finding, changed_at: float) -> Finding:
-        """For one that is built on a pull request which changed unseen at that time."""
+        """A pull request beneath it changed unseen at that time, so it needs a later request."""
         assert finding.pull
         number = finding.pull.number
         own, *twins = await self.judge([number, *self._twins(number, change.commit)])
@@ -174,7 +174,7 @@ class Eligibility:
     def _ask_again(self, change: Approved, pull: Pull, changed_at: float) -> Finding:
         said = comments_by(self._forge.standing.account, pull)
         is_told = any(each.at >= changed_at and each.text.startswith(PLEASE_ASK) for each in said)
-        self._claims.spells.unconfirmed.setdefault(change.id, 0 if is_told else pull.number)
+        self._ownership.outages.unconfirmed.setdefault(change.id, 0 if is_told else pull.number)
         return Finding(pending=ASK_AGAIN, pull=pull)
 
     def _twins(self, number: int, commit: str) -> list[int]:

@@ -10,7 +10,7 @@ from tollgate.api.schemas import ApprovalRequest, ChangePage, ChangeView, Status
 from tollgate.api.tries import TryRequest, TryView
 from tollgate.base.errors import Unavailable
 from tollgate.forge.ci_reports import CheckSource
-from tollgate.forge.clock import ForgeClock
+from tollgate.forge.connection import ForgeClock
 
 # The name of the gate's own status or check run, in a repository with one gate.
 CONTEXT = "tollgate"
@@ -58,7 +58,7 @@ class Event(Struct, frozen=True, kw_only=True):
     kind: Literal[
         "approval", "rejection", "comment", "label", "unlabel", "push", "retarget", "close", "hidden"
     ]
-    # By the forge's clock.
+    # This is by the forge's clock.
     at: float
     # If set, the time is not known, and `at` is only the latest that it can be.
     earliest: float = 0
@@ -129,7 +129,7 @@ class Pull(Struct, frozen=True, kw_only=True):
     fork: str = ""
     # All that the forge said of it, for that forge's own use.
     reading: Any = None
-    # From earlier readings too.
+    # These two take earlier readings into account.
     last_reset: Reset | None = None
     cancelled_at: float = 0
 
@@ -166,7 +166,7 @@ class Listing(NamedTuple):
     news: list[int]
     # Of all that are listed, open or not. Empty where the list does not tell.
     heads: dict[int, str]
-    # For the next listing.
+    # The next listing starts from this time.
     since: float
     # Of those that may have left their head and come back: a value that changes whenever one does so.
     detours: dict[int, object]
@@ -192,10 +192,19 @@ class Hint(NamedTuple):
     comments: Mapping[int, float] = {}
 
 
-class Vetted(NamedTuple):
-    pull: Pull
-    # The changes that must land first.
-    needs: tuple[int, ...]
+class VettedApproval(NamedTuple):
+    """An approval that has met the forge's rules, or needs none. Nothing else gets into the queue."""
+
+    request: ApprovalRequest
+    by: str
+    # The pull request that the change is held to until it lands.
+    pull: int | None = None
+    # It lands only after each of these changes, whatever has become of them.
+    needs: Sequence[int] = ()
+    # If this is set, the approval is refused if it would bring any other commit into main.
+    within: Set[str] | None = None
+    # When it was asked for, by the forge's clock. A later objection on the pull request voids it.
+    asked_at: float | None = None
 
 
 class Ruling(Struct, frozen=True, kw_only=True):
@@ -234,7 +243,7 @@ class Setup(Struct, frozen=True):
     problems: list[str]
     # The branches that have a gate, this one's included.
     gated: frozenset[str]
-    # As in `Ruling`.
+    # The gate can't judge or meet this rule for any pull request.
     unjudged: str = ""
 
 
@@ -246,7 +255,7 @@ class Forge(Protocol):
     terse: bool
     # Of the open pull requests for the gate's branch, as last seen.
     heads: dict[int, str]
-    # As `check` last found it.
+    # This is what `check` last found.
     standing: Setup
     clock: ForgeClock
     # Set if a team's CI reports its builds to the forge.
@@ -280,7 +289,7 @@ class Forge(Protocol):
     async def updated(self, since: float | None, most: int | None = None) -> Listing:
         """Pull requests changed since then, or else all open ones. With `most`, only about so many.
 
-        Raises unless the list is whole. The time until the next whole one is then a blind spell.
+        Raises unless the list is whole. The time until the next whole one is then an outage window.
         """
 
     async def pull(self, number: int) -> Pull:
@@ -289,7 +298,7 @@ class Forge(Protocol):
     async def ruling(self, pull: Pull, people: set[str]) -> Ruling: ...
 
     async def judge(self, numbers: Sequence[int]) -> list[Judged]:
-        """As quickly as can be. `updated` still reports them as changed. Raises if any can't be read."""
+        """A landing waits for this. `updated` still reports them as changed. It raises if any is unread."""
 
     async def histories(self, numbers: Sequence[int]) -> list[History]:
         """Without the calls that only a ruling needs. Raises if any can't be read."""
@@ -361,7 +370,7 @@ class TryService(Protocol):
     async def call_off(self, id: int, why: str, /) -> TryView: ...
 
     async def of_pull(self, pull: int, /) -> dict[str, TryView]:
-        """By key."""
+        """Returns each of its tries under that try's key."""
 
     def has_tries(self, pull: int, /) -> bool: ...
 
@@ -369,7 +378,7 @@ class TryService(Protocol):
         """The pull request of each try that has ended since, by its id. The latest comes last."""
 
 
-class GateService(Protocol):
+class ServiceForBridge(Protocol):
     @property
     def tries(self) -> TryService: ...
 
@@ -377,16 +386,7 @@ class GateService(Protocol):
     def restored_at(self) -> float:
         """By the gate's clock, when it was last restored, or took over from another. Else 0."""
 
-    async def approve_pull_request(
-        self,
-        request: ApprovalRequest,
-        by: str,
-        pull: Pull,
-        needs: Sequence[int],
-        within: Set[str],
-        asked_at: float | None = None,
-        /,
-    ) -> ChangeView: ...
+    async def approve_pull_request(self, approval: VettedApproval, pull: Pull, /) -> ChangeView: ...
 
     def pulls_due(self) -> list[int]:
         """Those that wait for a place in their class, and whose turn it is."""

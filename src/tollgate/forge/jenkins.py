@@ -13,8 +13,8 @@ from yarl import URL
 from tollgate.base.config import Security
 from tollgate.base.errors import TollgateError
 from tollgate.forge.ci_reports import JENKINS_RUN, CheckResult
+from tollgate.forge.connection import forge_context
 from tollgate.forge.interface import ForgeError
-from tollgate.forge.tls import forge_context
 from tollgate.runtime.net import proxy_for
 from tollgate.runtime.tokens import Tokens
 

@@ -10,8 +10,8 @@ from tollgate.api.schemas import ChangeView, Story
 from tollgate.base.config import ForgeSettings
 from tollgate.base.gates import gate_flag
 from tollgate.base.wording import NOT_CONFIRMED, failure_cause, named_changes
-from tollgate.forge.blind_spells import ASK_AGAIN
 from tollgate.forge.interface import CommitStatus, Event, Pull
+from tollgate.forge.outage_windows import ASK_AGAIN
 from tollgate.forge.terms import MAY_RETURN, left_for_a_check
 
 MOST_STATUS_CHARACTERS = 240
@@ -114,7 +114,7 @@ class Messages:
     def not_queued(self, why: str, *, minor: bool = True) -> CommitStatus:
         """It has a detail only if the reason does not fit in its line."""
         text = f"{NOT_QUEUED}{why}"
-        detail = _block(why) if len(text) > MOST_STATUS_CHARACTERS else ""
+        detail = code_block(why) if len(text) > MOST_STATUS_CHARACTERS else ""
         return CommitStatus("pending", _line(text), f"{self._dashboard}/", detail, minor)
 
     def not_asked(self) -> CommitStatus:
@@ -123,7 +123,7 @@ class Messages:
     def progress(self, change: ChangeView, paused: str | None, *, minor: bool) -> CommitStatus:
         text = f"{stage(change)}: position {change.position}"
         text += f". Merging is paused: {paused}" if paused else _expected(change)
-        detail = _block("\n".join(change.evidence)) if change.suspect else ""
+        detail = code_block("\n".join(change.evidence)) if change.suspect else ""
         # Even for a suspect: Gitea takes "warning" for a pass, and would unlock its merge button.
         return CommitStatus("pending", _line(text), self._link(change), detail, minor)
 
@@ -164,7 +164,7 @@ class Messages:
         return CommitStatus("pending", text, self._link(carrier), detail)
 
     def overtaken(self, change: ChangeView, merged_as: str) -> CommitStatus:
-        """For a change that has come to conflict with its own squash by hand."""
+        """Words the ending of a change that has come to conflict with its own squash by hand."""
         detail = (
             f"**Merged by hand**, as {merged_as}. Its lines have been edited since, so {self.name(change)}"
             " has ended with a conflict, though it had nothing left to land. Rebase what is built on it."
@@ -193,16 +193,18 @@ class Messages:
             return f"{wrong} {queued}"
         if is_superseded:
             return wrong
-        why = _block(_no_return(change))
+        why = code_block(_no_return(change))
         return f"{wrong} The gate has not queued it again:\n\n{why}\n\nIf it is still to land, {self._ways}."
 
     def called_off(self, change: ChangeView) -> str:
         promise = f"**Withdrawn.** The gate will not queue {self.name(change)} again by itself."
-        return f"{promise}\n\n{_block(_no_return(change))}"
+        return f"{promise}\n\n{code_block(_no_return(change))}"
 
     def stays_out(self, change: ChangeView) -> str:
         fact = f"The gate will not queue {self.name(change)} again by itself:"
-        return f"**Still failed.** {fact}\n\n{_block(change.no_return)}\n\nTo queue it again, {self._ways}."
+        return (
+            f"**Still failed.** {fact}\n\n{code_block(change.no_return)}\n\nTo queue it again, {self._ways}."
+        )
 
     def advice(self, change: ChangeView) -> str:
         parts = [f"**Jobs that do not vote**, for {self.name(change)}. They decide nothing."]
@@ -213,11 +215,11 @@ class Messages:
             else:
                 words = {"passed": "passed", "failed": "**failed**"}.get(each.state, "has no result")
                 parts.append(f"`{each.job}` {words}.{log if each.build else ''}")
-                parts.append(_block("\n".join(each.tests) or each.note))
+                parts.append(code_block("\n".join(each.tests) or each.note))
         return "\n\n".join(filter(None, parts))
 
     def acceptance(self, command: Event, change: ChangeView | None, obstacle: str) -> str:
-        waiting = f"**Waiting.** It will be queued once this is settled:\n\n{_block(obstacle)}"
+        waiting = f"**Waiting.** It will be queued once this is settled:\n\n{code_block(obstacle)}"
         return f"{answer_marker(command)}\n\n" + (
             f"**Queued** as {self.name(change)}." if change else waiting
         )
@@ -227,7 +229,7 @@ class Messages:
         if queued:
             still = f"The pull request is still queued as {self.name(queued)}, and `/cancel` withdraws it."
             verdict = f"**This command does not count.** {still}"
-        return f"{answer_marker(command)}\n\n{verdict}\n\n{_block(why)}"
+        return f"{answer_marker(command)}\n\n{verdict}\n\n{code_block(why)}"
 
     def cancellation(self, requests: Sequence[Event]) -> str:
         ids = " ".join(each.id for each in requests)
@@ -249,7 +251,7 @@ class Messages:
     def _account(self, story: Story) -> list[str]:
         change, again = story.change, f"To queue it again, {self._ways}."
         subject = f"[Change {change.id}]({self._link(change)}), commit {change.commit},"
-        evidence = _block("\n".join(story.evidence))
+        evidence = code_block("\n".join(story.evidence))
         if change.state == "queued":
             parts = [
                 f"**Likely to fail.** {subject} keeps its place, and its own build will decide.",
@@ -258,20 +260,24 @@ class Messages:
         elif left_for_a_check(change):
             parts = [
                 f"**Withdrawn for now.** {subject} has left the queue, so that others can land.",
-                _block(change.note.removeprefix(MAY_RETURN)),
+                code_block(change.note.removeprefix(MAY_RETURN)),
                 "It returns by itself, at the back, once that is settled. `/cancel` prevents that.",
             ]
         elif change.state == "withdrawn":
-            parts = [f"**Withdrawn.** {subject} will not land.", _block(_withdrawal(change)), again]
+            parts = [f"**Withdrawn.** {subject} will not land.", code_block(_withdrawal(change)), again]
         elif change.state == "failed":
             parts = [f"**Failed.** {subject} {self.cause(story)}", proof_of(change), *self._failure(story)]
-            parts += [evidence, again, RETURNS_IF_CLEARED if change.may_return else ""]
+            parts += [
+                evidence,
+                f"Push a fix if it needs one. {again}",
+                RETURNS_IF_CLEARED if change.may_return else "",
+            ]
             if change.reason == "parent" and any(map(left_for_a_check, story.causes)):
                 parts.append(RETURNS_WITH_ITS_BOTTOM)
         else:
             parts = [f"**Merged.** {subject} landed as {change.merged_as or change.commit}."]
             if change.waived_by:
-                told = _block(f"{change.waived_by}: {change.waived_because}")
+                told = code_block(f"{change.waived_by}: {change.waived_because}")
                 parts.append(f"It passed only its own jobs, since an admin waived the branch's:\n\n{told}")
         return list(filter(None, parts))
 
@@ -291,17 +297,18 @@ class Messages:
     def _failure(self, story: Story) -> list[str]:
         build = next((each for each in story.builds if each.id == story.change.build), None)
         if build is None:
-            return [_block(story.change.note)]
+            return [code_block(story.change.note)]
         page = f"{self._dashboard}/#/builds/{build.id}"
         shard = next((each for each in build.shards if each.outcome in ("failed", "timeout")), None)
         if shard is None:
             return [
-                _block("\n".join(build.conflicts) or story.change.note),
+                code_block("\n".join(build.conflicts) or story.change.note),
                 f"See [build {build.id}]({page}).",
             ]
         tests = _failed_tests(story)
-        listed = _block("\n".join(_first(tests, MOST_TESTS)))
-        test = [f"The failing test{'s' * (len(tests) > 1)}:\n\n{listed}"] if tests else []
+        listed = code_block("\n".join(first_few(tests, MOST_TESTS)))
+        heading = "The failing tests" if len(tests) > 1 else "The failing test"
+        test = [f"{heading}:\n\n{listed}"] if tests else []
         # No mask knows every secret, and a forge shows and mails a comment to many who can't read the log.
         return [*test, f"See [the log of build {build.id}]({page}?shard={shard.shard})."]
 
@@ -316,14 +323,14 @@ def _failed_tests(story: Story) -> list[str]:
     return list(dict.fromkeys(filter(None, named)))
 
 
-def _first(tests: list[str], count: int) -> list[str]:
-    return [*tests[:count], f"and {len(tests) - count} more"] if len(tests) > count else tests
+def first_few(names: Sequence[str], count: int) -> list[str]:
+    return [*names[:count], f"and {len(names) - count} more"] if len(names) > count else [*names]
 
 
 def _in_brief(tests: list[str]) -> str:
     """It leaves half of a status for the cause."""
     fitting = sum(end <= MOST_STATUS_CHARACTERS // 2 for end in accumulate(len(test) + 2 for test in tests))
-    return ", ".join(_first(tests, fitting or 1))
+    return ", ".join(first_few(tests, fitting or 1))
 
 
 def _withdrawal(change: ChangeView) -> str:
@@ -354,12 +361,8 @@ def _line(text: str) -> str:
     return (text.rpartition("`")[0] if text.count("`") % 2 else text) + "…"
 
 
-def _block(text: str) -> str:
+def code_block(text: str) -> str:
     """A code block that `text` can't close, so that it can't mention, link or close anything."""
     text = _TERMINAL_CODES.sub("", text)[-MOST_BLOCK_CHARACTERS:].strip("\n")
     fence = "`" * max([3, *(len(run) + 1 for run in re.findall("`+", text))])
     return f"{fence}text\n{text}\n{fence}" if text else ""
-
-
-# For the messages that other modules write.
-code_block = _block

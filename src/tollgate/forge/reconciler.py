@@ -1,4 +1,4 @@
-"""Makes the queue and one pull request agree. It reads, lets `Look` and `Report` decide, and acts.
+"""Makes the queue and one pull request agree. It reads, lets `PullSnapshot` and `Report` decide, and acts.
 
 A request's id is part of its approval's key, so no request queues twice. If its change left the queue only
 for a pending check, the request is renewed, and that change's id becomes part of the key too.
@@ -14,17 +14,25 @@ from weakref import WeakValueDictionary
 from tollgate.api.schemas import ApprovalRequest, ChangeView
 from tollgate.base.errors import ClassFull, Conflict, NotFound, TollgateError, Unavailable
 from tollgate.forge.eligibility import Eligibility
-from tollgate.forge.entry import Entry
-from tollgate.forge.interface import Commits, Deferred, Event, Forge, GateService, Judged, Pull, Ruling
-from tollgate.forge.look import Look
+from tollgate.forge.entry import Entry, why_taken_back
+from tollgate.forge.interface import (
+    Commits,
+    Deferred,
+    Event,
+    Forge,
+    Judged,
+    Pull,
+    Ruling,
+    ServiceForBridge,
+    VettedApproval,
+)
 from tollgate.forge.messages import Messages, waits_its_turn
+from tollgate.forge.pull_snapshot import PullSnapshot
 from tollgate.forge.report import CloseIssues, Comment, MarkMerged, Report, SetStatus, Write
 from tollgate.forge.request_log import RequestLog
-from tollgate.forge.returns import why_taken_back
 from tollgate.forge.stacks import Beneath
-from tollgate.forge.terms import Terms, came_back_from, key_after, left_for_a_check
+from tollgate.forge.terms import Terms, Watched, came_back_from, key_after, left_for_a_check
 from tollgate.forge.timeline import is_command
-from tollgate.forge.watched import Watched
 
 BEFORE_A_RESTORE = "it was approved before the gate was restored or replaced: comment /merge"
 
@@ -32,7 +40,7 @@ BEFORE_A_RESTORE = "it was approved before the gate was restored or replaced: co
 @dataclass
 class Reconciler:
     _forge: Forge
-    _service: GateService
+    _service: ServiceForBridge
     _commits: Commits
     _terms: Terms
     _watched: Watched
@@ -44,13 +52,13 @@ class Reconciler:
     _held: dict[int, int]
     # It is given each reading of a pull request.
     on_reading: Callable[[Pull], None] = lambda _: None
-    # By commit. A twin's approval that was on its way must not follow the other's ending.
+    # Each commit has a lock, since a twin's approval that was on its way must not follow the other's ending.
     _queuing: WeakValueDictionary[str, asyncio.Lock] = field(default_factory=WeakValueDictionary)
-    # Those whose class had no place for them, in the look that is under way.
+    # These pull requests found no place in their class, in the look that is under way.
     _in_line: set[int] = field(default_factory=set)
 
     async def reconcile(self, number: int) -> bool:
-        """False if it waits for something that may change without a word from the forge."""
+        """Returns False if it waits for something that may change without a word from the forge."""
         try:
             return await self._reconcile(number)
         finally:
@@ -66,31 +74,38 @@ class Reconciler:
             matters = speakers or watched or number in self._watched.latest
             is_ruled = matters and self._terms.is_in_play(pull)
             ruling = await self._forge.ruling(pull, speakers) if is_ruled else Ruling()
-            look = await self._read(judged := await self._eligibility.complete(Judged(pull, ruling)), watched)
-            if not (matters or look.pull.cancelled_at or (await self._with_main(look)).is_proposed_again):
+            judged = await self._eligibility.complete(Judged(pull, ruling))
+            snapshot = await self._read(judged, watched)
+            if not (
+                matters or snapshot.pull.cancelled_at or (await self._with_main(snapshot)).is_proposed_again
+            ):
                 self._held.pop(number, None)
                 return True
             if pull.target not in self._forge.standing.gated and any(map(is_command, pull.events)):
                 # A refusal lasts, and that branch may just have been given a gate.
                 await self._forge.recount_gates()
-            settled = [await self._withdraw_if_refused(judged, each) for each in look.to_weigh]
-            await self._call_off_if_taken_back(judged, look)
+            settled = [await self._withdraw_if_refused(judged, each) for each in snapshot.to_weigh]
+            await self._call_off_if_taken_back(judged, snapshot)
             async with self._queuing.setdefault(pull.head, asyncio.Lock()):
-                look = await self._read(judged, watched, notes_ending=True)
-                beneath = await self._enqueue(look)
+                snapshot = await self._read(judged, watched, notes_ending=True)
+                beneath = await self._enqueue(snapshot)
             self._held.pop(number, None)
             if beneath.number:
                 self._held[number] = beneath.number
-            if (look.new_requests or beneath.covers) and not beneath.obstacle:
-                look = await self._read(Judged(look.pull, look.ruling), watched, notes_ending=True)
-            look = await self._with_main(replace(look, obstacle=beneath.obstacle))
-            told = await self._report(look)
-            for change in look.changes:
+            if (snapshot.new_requests or beneath.covers) and not beneath.obstacle:
+                snapshot = await self._read(
+                    Judged(snapshot.pull, snapshot.ruling), watched, notes_ending=True
+                )
+            snapshot = await self._with_main(replace(snapshot, obstacle=beneath.obstacle))
+            told = await self._report(snapshot)
+            for change in snapshot.changes:
                 (self._watched.add if change.state == "queued" else self._watched.discard)(change.id, number)
             if told and pull.state != "open":
                 self._watched.latest.pop(number, None)
             return (
-                all(settled) and told and bool(look.carrier or not look.obstacle or number in self._in_line)
+                all(settled)
+                and told
+                and bool(snapshot.carrier or not snapshot.obstacle or number in self._in_line)
             )
 
     async def call_off_return(self, change: ChangeView) -> ChangeView | None:
@@ -109,7 +124,7 @@ class Reconciler:
             line.append(await self._service.change(earlier))
         return line[0] if line[-1].id == change.id else change
 
-    async def _read(self, judged: Judged, watched: list[int], *, notes_ending: bool = False) -> Look:
+    async def _read(self, judged: Judged, watched: list[int], *, notes_ending: bool = False) -> PullSnapshot:
         pull, ruling, service = judged.pull, judged.ruling, self._service
         signals = self._terms.timeline(pull).signals(ruling.mergers)
         keyed = [await service.by_key(self._terms.key(pull, each.event)) for each in signals]
@@ -121,7 +136,7 @@ class Reconciler:
         latest = latest or own.get(max((id for id in own if own[id].commit == pull.head), default=0))
         if notes_ending and latest and latest.state in ("failed", "withdrawn") and pull.state == "open":
             pull = await self._requests.note_ending(pull, latest, await self._first_cause(latest))
-        return Look(
+        return PullSnapshot(
             terms=self._terms,
             standing=self._forge.standing,
             pull=pull,
@@ -139,14 +154,16 @@ class Reconciler:
                 change = await self._service.change(change.because_of[0])
         return change
 
-    async def _with_main(self, look: Look) -> Look:
+    async def _with_main(self, snapshot: PullSnapshot) -> PullSnapshot:
         """Asks git only what can matter."""
-        for id in await self._commits.first_landed_with(look.pull.head) if look.may_be_carried else ():
+        head = snapshot.pull.head
+        for id in await self._commits.first_landed_with(head) if snapshot.may_be_carried else ():
             # The trailers may be another gate's.
             with contextlib.suppress(NotFound):
-                look = replace(look, landed_with=[*look.landed_with, await self._service.change(id)])
-        may_be_undone = look.proposes_what_landed or (look.carrier and look.pull.state == "open")
-        return replace(look, is_undone=bool(may_be_undone) and await self._commits.is_undone(look.pull.head))
+                change = await self._service.change(id)
+                snapshot = replace(snapshot, landed_with=[*snapshot.landed_with, change])
+        may_be_undone = snapshot.proposes_what_landed or (snapshot.carrier and snapshot.pull.state == "open")
+        return replace(snapshot, is_undone=bool(may_be_undone) and await self._commits.is_undone(head))
 
     async def _withdraw_if_refused(self, judged: Judged, change: ChangeView) -> bool:
         """False if it is being pushed just now. A change that an admin queued is left alone."""
@@ -163,38 +180,40 @@ class Reconciler:
                 await self._requests.note_ending(pull, ended, ended, is_its_cause=True)
         return True
 
-    async def _call_off_if_taken_back(self, judged: Judged, look: Look) -> None:
+    async def _call_off_if_taken_back(self, judged: Judged, snapshot: PullSnapshot) -> None:
         """The origin then knows of it, whatever becomes of the comment or of the store."""
-        changes = {each.id: each for each in (*look.own, look.latest) if each and each.may_return}
+        changes = {each.id: each for each in (*snapshot.own, snapshot.latest) if each and each.may_return}
         for failed in (each for each in changes.values() if each.pull == judged.pull.number):
             if why := why_taken_back(self._terms, judged, failed):
                 # A newer approval may have ruled its return out meanwhile.
                 with contextlib.suppress(Conflict):
                     await self._service.withdraw(failed.id, why)
 
-    async def _enqueue(self, look: Look) -> Beneath:
-        pull, latest = look.pull, look.latest
-        if not look.new_requests:
-            return await self._renew_token_approval(look)
+    async def _enqueue(self, snapshot: PullSnapshot) -> Beneath:
+        pull, latest = snapshot.pull, snapshot.latest
+        if not snapshot.new_requests:
+            return await self._renew_token_approval(snapshot)
         if latest and latest.state == "queued":
             if not await self._service.bringers([pull.head], None):
                 why = f"change {latest.id} must fail first, since one that it depends on did not land"
                 return Beneath(obstacle=why)
-            return Beneath(obstacle=look.ruling.refusal * (self._terms.number_of(latest) != pull.number))
-        asked_at = max(each.event.at for each in look.signals if not each.void)
-        if (beneath := await self._entry.check(Judged(pull, look.ruling), asked_at)).obstacle:
+            is_a_twins = self._terms.number_of(latest) != pull.number
+            return Beneath(obstacle=snapshot.ruling.refusal if is_a_twins else "")
+        asked_at = max(each.event.at for each in snapshot.signals if not each.void)
+        if (beneath := await self._entry.check(Judged(pull, snapshot.ruling), asked_at)).obstacle:
             return beneath
-        if all(self._may_have_been_void(each.event, latest) for each in look.signals if not each.void):
+        if all(self._may_have_been_void(each.event, latest) for each in snapshot.signals if not each.void):
             return Beneath(obstacle=BEFORE_A_RESTORE)
         # A capped bot that asked first must not keep a person's request in its line.
-        signal = max(look.new_requests, key=lambda each: self._service.cap_for(each.event.by, pull))
+        signal = max(snapshot.new_requests, key=lambda each: self._service.cap_for(each.event.by, pull))
         key, title = self._terms.key(pull, signal.event), f"{pull.title} (#{pull.number})"
         request = ApprovalRequest(commit=pull.head, key=key, author=pull.author, title=title, ref=pull.branch)
         return await self._approve(request, signal.event.by, pull, beneath)
 
-    async def _renew_token_approval(self, look: Look) -> Beneath:
-        """For one that left the queue only for a pending check, and has no request on the forge to renew."""
-        terms, pull, left, judged = self._terms, look.pull, look.latest, Judged(look.pull, look.ruling)
+    async def _renew_token_approval(self, snapshot: PullSnapshot) -> Beneath:
+        """A token's change that left the queue for a pending check has no request on the forge to renew."""
+        terms, pull, left = self._terms, snapshot.pull, snapshot.latest
+        judged = Judged(pull, snapshot.ruling)
         if not (left and left.pull == pull.number and left_for_a_check(left) and terms.is_by_token(left)):
             return Beneath()
         if terms.departure(pull, left) or terms.objection(judged, left):
@@ -218,10 +237,10 @@ class Reconciler:
     async def _approve(
         self, request: ApprovalRequest, by: str, pull: Pull, beneath: Beneath, asked_at: float | None = None
     ) -> Beneath:
+        asked_at = asked_at or self._forge.clock.earliest(time.time())
+        approval = VettedApproval(request, by, pull.number, beneath.needs, set(beneath.covers), asked_at)
         try:
-            change = await self._service.approve_pull_request(
-                request, by, pull, beneath.needs, set(beneath.covers), asked_at
-            )
+            change = await self._service.approve_pull_request(approval, pull)
         except Unavailable:
             raise
         except ClassFull as full:
@@ -243,18 +262,18 @@ class Reconciler:
         """Only the store knows that its return was called off."""
         return (ended.ended_at or 0) <= self._service.restored_at
 
-    async def _report(self, look: Look) -> bool:
+    async def _report(self, snapshot: PullSnapshot) -> bool:
         """False if there is more to tell, once the forge has caught up or has quota to spare."""
-        forge, pull = self._forge, look.pull
+        forge, pull = self._forge, snapshot.pull
         # A pull request that was deleted has no head, and takes no comments.
         if self._is_silent or not pull.head:
             return True
-        told_of = [each for each in look.changes if each.state != "queued" or each.suspect]
+        told_of = [each for each in snapshot.changes if each.state != "queued" or each.suspect]
         stories = {each.id: await self._service.story(each.id) for each in told_of}
         latest = await self._service.latest_of([each.commit for each in told_of if each.commit != pull.head])
         newest = {each.commit: each.id for each in latest}
         heads = {*forge.heads.values()}
-        report = Report(look, self._messages, stories, newest, heads, forge.terse, time.time())
+        report = Report(snapshot, self._messages, stories, newest, heads, forge.terse, time.time())
         writers = {
             each.by for each in report.too_late if each.by == pull.author or await forge.may_write(each.by)
         }

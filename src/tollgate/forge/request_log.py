@@ -12,9 +12,10 @@ from msgspec.structs import replace
 
 from tollgate.api.schemas import ChangeView
 from tollgate.base.config import ForgeSettings
-from tollgate.forge.interface import Event, Forge, Judged, Pull, Reset
+from tollgate.forge.interface import Event, Forge, Hint, Judged, Pull, Reset
 from tollgate.forge.memory import Memory
 from tollgate.forge.messages import voided_by
+from tollgate.forge.ownership import FIRST_LOG_SECONDS, SAVE_SECONDS, Ownership
 from tollgate.forge.terms import Terms, left_for_a_check
 from tollgate.forge.timeline import IN_REVIEW, Signal, is_cancel, is_command, may_ask, objects
 
@@ -95,7 +96,8 @@ class RequestLog:
 
     async def note_settings(self, settings: ForgeSettings) -> None:
         """What was no request when it was made does not become one."""
-        ways = ["approval"] * (settings.queue_on == "review") + [f"label {settings.label or ''}".casefold()]
+        label = f"label {settings.label or ''}".casefold()
+        ways = ["approval", label] if settings.queue_on == "review" else [label]
         known = (await self._memory.one("progress", "ways", _Ways)).since
         now = int(self._forge.clock.earliest(time.time()))
         self._since = {way: 0 if known is None else known.get(way, now) for way in ways}
@@ -188,7 +190,7 @@ class RequestLog:
 
 
 def _may_be(shown: Event, noted: Event) -> bool:
-    """For an objection whose webhook gave no time. The timeline knows better, for as long as it shows it."""
+    """An objection's webhook may give no time. The timeline knows better, for as long as it shows it."""
     return objects(shown) and shown.by == noted.by and not noted.twin and 0 < noted.earliest <= shown.at
 
 
@@ -202,3 +204,37 @@ def _is_later(one: Event, other: Event) -> bool:
     if one.at == other.at and one.id.isdecimal() and other.id.isdecimal():
         return int(one.id) > int(other.id)
     return one.at > other.at
+
+
+class _Progress(Struct, frozen=True):
+    # By the forge's clock: every webhook that was lost before then has been made up for.
+    since: float = 0
+
+
+class WebhookNotes:
+    """Keeps what only a webhook may show: an erased `/cancel`, or a past head. Neither can clear a commit."""
+
+    def __init__(self, forge: Forge, requests: RequestLog, ownership: Ownership, memory: Memory) -> None:
+        self._forge, self._requests, self._ownership, self._memory = forge, requests, ownership, memory
+        self._lock = asyncio.Lock()
+        self._since = self._saved = 0.0
+
+    async def note(self, hint: Hint) -> None:
+        for number, cancels in hint.cancels.items():
+            await self._requests.note_objections(number, cancels)
+        await self._ownership.note_heads(hint.heads)
+        await self._ownership.outages.note_changes(hint.unseen)
+
+    async def catch_up(self) -> None:
+        """Makes up for the webhooks that the forge could not deliver."""
+        async with self._lock:
+            began = self._forge.clock.earliest(time.time())
+            if not self._since:
+                progress = await self._memory.one("progress", "webhooks", _Progress)
+                self._since = progress.since or began - FIRST_LOG_SECONDS
+            for hint in await self._forge.missed(self._since):
+                await self.note(hint)
+            if began > self._saved + SAVE_SECONDS:
+                await self._memory.keep("progress", {"webhooks": _Progress(began)})
+                self._saved = began
+            self._since = began

@@ -6,9 +6,9 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from tollgate.forge.claims import FIRST_LOG_SECONDS, covers_if_known
 from tollgate.forge.interface import Commits, Forge
 from tollgate.forge.memory import Memory
+from tollgate.forge.ownership import FIRST_LOG_SECONDS, covers_if_known
 
 
 class _Main(Struct, frozen=True):

@@ -7,10 +7,10 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from tollgate.forge import stacks
-from tollgate.forge.claims import AT_ONCE, Claims, covers_if_known
 from tollgate.forge.eligibility import Eligibility
-from tollgate.forge.interface import LOG_LAG_SECONDS, Commits, Forge, GateService, History, Pull
-from tollgate.forge.stacks import Beneath, Other, Snapshot
+from tollgate.forge.interface import LOG_LAG_SECONDS, Commits, Forge, History, Pull, ServiceForBridge
+from tollgate.forge.ownership import AT_ONCE, Ownership, covers_if_known
+from tollgate.forge.stacks import Beneath, Other, StackSnapshot
 
 MOST_KEPT = 5000
 
@@ -18,9 +18,9 @@ MOST_KEPT = 5000
 @dataclass
 class StackReader:
     _forge: Forge
-    _service: GateService
+    _service: ServiceForBridge
     _commits: Commits
-    _claims: Claims
+    _ownership: Ownership
     _eligibility: Eligibility
     _branch: str
 
@@ -33,7 +33,7 @@ class StackReader:
         self._first_asked: dict[tuple[int, int, str], float] = {}
 
     async def beneath(self, pull: Pull, asked_at: float, queued_as: int | None = None) -> Beneath:
-        """By the heads that are known. If it is queued, only the changes ahead of it clear anything."""
+        """It goes by the known heads. If it is queued, only the changes ahead of it clear anything."""
         covers = await self._commits.covers(pull.head)
         while (found := stacks.decide(await self._snapshot(pull, covers, asked_at, queued_as))).obstacle:
             # A parent that has landed meanwhile is neither in the queue nor yet shown as merged.
@@ -41,7 +41,9 @@ class StackReader:
                 break
             covers = now
         stops = {f"#{number} at {at}": number for number, at in found.once_stopped.items()}
-        if stops and (unanswered := await self._claims.spells.unanswered(pull.number, [*stops], asked_at)):
+        if stops and (
+            unanswered := await self._ownership.outages.unanswered(pull.number, [*stops], asked_at)
+        ):
             why = (
                 f"it is built on #{stops[unanswered[0]]}, which was cancelled once and then merged by hand:"
                 " if its commits are to enter main's history, comment /merge, and otherwise rebase this"
@@ -51,17 +53,17 @@ class StackReader:
 
     async def _snapshot(
         self, pull: Pull, covers: Sequence[str], asked_at: float, queued_as: int | None
-    ) -> Snapshot:
-        claims = await self._claims.of([*covers, *pull.past_heads, pull.head])
-        shared = [each for each in covers if claims[each].holders - {pull.number}]
+    ) -> StackSnapshot:
+        owners_of = await self._ownership.of([*covers, *pull.past_heads, pull.head])
+        shared = [each for each in covers if owners_of[each].holders - {pull.number}]
         bringers = await self._service.bringers(shared, queued_as) if shared else {}
         standing, awaited = self._forge.standing, self.held.get(pull.number)
-        seen = Snapshot(pull, asked_at, self._branch, standing, covers, claims, bringers, awaited)
-        histories = await self._histories(sorted(set().union(*stacks.owners(seen).values())))
+        seen = StackSnapshot(pull, asked_at, self._branch, standing, covers, owners_of, bringers, awaited)
+        histories = await self._histories(sorted(set().union(*stacks.possible_owners(seen).values())))
         others = {each.pull.number: await self._other(each, seen, bool(queued_as)) for each in histories}
         return replace(seen, others=others)
 
-    async def _other(self, history: History, seen: Snapshot, is_queued: bool) -> Other:
+    async def _other(self, history: History, seen: StackSnapshot, is_queued: bool) -> Other:
         theirs, is_landed = history.pull, None
         is_here = theirs.target == self._branch
         # GitHub shows a squashed one as closed. Gitea takes the gate's word, even if a push has come since.
@@ -75,10 +77,10 @@ class StackReader:
         if theirs.number > seen.pull.number and theirs.author != seen.pull.author:
             people.add(theirs.author)
         is_partner = is_queued or seen.pull.number in self._awaited_by(theirs.number)
-        was_a_twin = theirs.head in seen.claims and seen.pull.number in seen.claims[theirs.head].heads
+        was_a_twin = theirs.head in seen.owners_of and seen.pull.number in seen.owners_of[theirs.head].heads
         walked = stacks.commits_to_walk(theirs, seen)
         if is_by_hand:
-            await self._claims.note_comments(theirs)
+            await self._ownership.note_comments(theirs)
         return Other(
             pull=theirs,
             commits=frozenset({theirs.head, *history.commits}),
@@ -87,12 +89,12 @@ class StackReader:
             is_landed_by_gate=is_landed,
             is_work_on_main=is_by_hand and await self._is_work_on_main(history, seen),
             stop=await self._eligibility.last_stop(theirs) if is_by_hand else None,
-            unseen_at=await self._claims.spells.changed_at([theirs.number]) if is_by_hand else 0,
+            unseen_at=await self._ownership.outages.changed_at([theirs.number]) if is_by_hand else 0,
             ruling=await self._eligibility.ruling_if_asked_for(theirs.number) if is_partner else None,
             was_a_duplicate=was_a_twin and await self._was_a_duplicate(theirs, seen.pull),
         )
 
-    async def _is_work_on_main(self, history: History, seen: Snapshot) -> bool:
+    async def _is_work_on_main(self, history: History, seen: StackSnapshot) -> bool:
         """That of its head, and of each commit that is built on, which a later one may have undone."""
         theirs, beneath = history.pull, set[str]()
         tips, commits = {theirs.head}, {theirs.head, *history.commits}

@@ -9,8 +9,8 @@ from collections.abc import Mapping, Sequence, Set
 
 from msgspec import Struct
 
-from tollgate.forge.claims import Claim
 from tollgate.forge.interface import Event, Pull, Ruling, Setup
+from tollgate.forge.ownership import CommitOwners
 from tollgate.forge.timeline import Stop
 
 _REBASE = "rebase it to drop that commit, or with --force-rebase to take it over"
@@ -57,35 +57,35 @@ class Other(Struct, frozen=True):
     was_a_duplicate: bool
 
 
-class Snapshot(Struct, frozen=True):
+class StackSnapshot(Struct, frozen=True):
     pull: Pull
     asked_at: float
     branch: str
     standing: Setup
     # What it would bring to main, newest first.
     covers: Sequence[str]
-    # Of those commits and of its own heads.
-    claims: Mapping[str, Claim]
+    # This has an entry for each of those commits, and for each of its own heads.
+    owners_of: Mapping[str, CommitOwners]
     # By commit, the queued change that brings it in.
     bringers: Mapping[str, int]
     # The pull request that it has been waiting for.
     awaited: int | None
-    # By number, all that `owners` names.
+    # By number, all that `possible_owners` names.
     others: Mapping[int, Other] = {}
 
 
-def owners(seen: Snapshot) -> dict[str, list[int]]:
+def possible_owners(seen: StackSnapshot) -> dict[str, list[int]]:
     """By commit that no queued change brings in, the other pull requests that it may belong to."""
     number = seen.pull.number
-    own_heads = [each for id, each in seen.claims.items() if id == seen.pull.head or number in each.heads]
+    own_heads = [each for id, each in seen.owners_of.items() if id == seen.pull.head or number in each.heads]
     return {
-        commit: sorted(claim.heads - {number}) or _likely_owners(claim, number, own_heads)
+        commit: sorted(owners.heads - {number}) or _likely_owners(owners, number, own_heads)
         for commit in seen.covers
-        if (claim := seen.claims[commit]).holders - {number} and commit not in seen.bringers
+        if (owners := seen.owners_of[commit]).holders - {number} and commit not in seen.bringers
     }
 
 
-def commits_to_walk(theirs: Pull, seen: Snapshot) -> set[str]:
+def commits_to_walk(theirs: Pull, seen: StackSnapshot) -> set[str]:
     """Those of another pull request whose ancestors `decide` needs."""
     if refusers := {each.by for each in _refusals(theirs, seen.pull)}:
         return {theirs.head, *(each.commit for each in _opinions(theirs) if each.by in refusers)} - {""}
@@ -94,13 +94,13 @@ def commits_to_walk(theirs: Pull, seen: Snapshot) -> set[str]:
     return {theirs.head} - {""} if is_a_layer and _is_split_off(theirs, seen) else set()
 
 
-def decide(seen: Snapshot) -> Beneath:
+def decide(seen: StackSnapshot) -> Beneath:
     others = {number: _Relation(seen, other) for number, other in seen.others.items()}
     merged_here = [each for each in others.values() if each.has_landed and each.theirs.target == seen.branch]
     landed = {commit for other in merged_here for commit in other.commits}
-    for commit, numbers in owners(seen).items():
+    for commit, numbers in possible_owners(seen).items():
         for number in numbers:
-            other, was_head = others[number], number in seen.claims[commit].heads
+            other, was_head = others[number], number in seen.owners_of[commit].heads
             is_merged = other.has_landed and commit in other.commits
             if commit in landed and (is_merged or not was_head):
                 continue
@@ -128,7 +128,7 @@ def decide(seen: Snapshot) -> Beneath:
 class _Relation:
     """How another pull request stands to the one that is asked for."""
 
-    def __init__(self, seen: Snapshot, other: Other) -> None:
+    def __init__(self, seen: StackSnapshot, other: Other) -> None:
         self._seen, self._other, self.theirs, self.commits = seen, other, other.pull, other.commits
         self._refusals = [each for each in _refusals(other.pull, seen.pull) if each.by in other.writers]
         self._has_left = any(each.left == seen.branch for each in other.pull.events)
@@ -233,23 +233,23 @@ def _ask_again(number: int, why: str = "was closed or moved since it was asked f
     return f"it is built on #{number}, which {why}: rebase it, or ask again if that work is to land"
 
 
-def _is_split_off(theirs: Pull, seen: Snapshot) -> bool:
+def _is_split_off(theirs: Pull, seen: StackSnapshot) -> bool:
     """Whether this one's head has been the other's, or an earlier head of it was the other's commit first."""
-    return theirs.number in seen.claims[seen.pull.head].heads or any(
-        each.first == theirs.number and seen.pull.number in each.heads for each in seen.claims.values()
+    return theirs.number in seen.owners_of[seen.pull.head].heads or any(
+        each.first == theirs.number and seen.pull.number in each.heads for each in seen.owners_of.values()
     )
 
 
-def _likely_owners(claim: Claim, own: int, own_heads: Sequence[Claim]) -> list[int]:
+def _likely_owners(owners: CommitOwners, own: int, own_heads: Sequence[CommitOwners]) -> list[int]:
     """Of a commit that was no other's head: the older holders that are not built on this one."""
     above = {
         number
         for head in own_heads
         for number in head.holders
         # One that had the commit first is still beneath this one after merging it.
-        if (number, head.first) != (claim.first, own)
+        if (number, head.first) != (owners.first, own)
     }
-    return sorted(number for number in claim.holders - above if number < own)
+    return sorted(number for number in owners.holders - above if number < own)
 
 
 def _opinions(pull: Pull) -> list[Event]:

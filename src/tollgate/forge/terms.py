@@ -1,13 +1,16 @@
 """Ties a change to its pull request, and says when the pull request no longer allows it."""
 
+import asyncio
 import re
+import weakref
+from collections.abc import Set
 from typing import Protocol
 
 from msgspec.structs import replace
 
 from tollgate.api.schemas import ChangeView
 from tollgate.base.config import ForgeSettings
-from tollgate.forge.clock import ForgeClock
+from tollgate.forge.connection import ForgeClock
 from tollgate.forge.interface import Event, Judged, Pull
 from tollgate.forge.timeline import Timeline
 
@@ -66,6 +69,10 @@ class Terms:
     def is_in_play(self, pull: Pull) -> bool:
         return pull.state == "open" and pull.target == self.branch
 
+    def answers_commands_on(self, pull: Pull, gated: Set[str]) -> bool:
+        """Each gate answers for its own branch, and the first of them for a branch that has none."""
+        return self.branch == (pull.target if pull.target in gated else min(gated))
+
     def is_merged_here(self, pull: Pull) -> bool:
         return pull.state == "merged" and pull.target == self.branch
 
@@ -114,3 +121,37 @@ class Terms:
     def asked_at(self, change: Approved) -> float:
         """Before format 4 only the gate's time was stored."""
         return change.asked_at or self.clock.earliest(change.approved_at)
+
+
+class Watched:
+    """Which pull requests follow which change. A new leader finds that out again."""
+
+    def __init__(self, terms: Terms) -> None:
+        self._terms = terms
+        self._locks: weakref.WeakValueDictionary[int, asyncio.Lock] = weakref.WeakValueDictionary()
+        # By change id, the pull requests that have yet to be told of its ending.
+        self.numbers: dict[int, set[int]] = {}
+        # The latest change of each pull request. The key of one that a token approved does not lead to it.
+        self.latest: dict[int, int] = {}
+
+    def adopt(self, change: ChangeView) -> int | None:
+        """Notes a change that was queued for a pull request, and returns that one's number."""
+        if number := self._terms.number_of(change):
+            self.latest[number] = max(change.id, self.latest.get(number, 0))
+            if change.state == "queued":
+                self.add(change.id, number)
+        return number
+
+    def add(self, change: int, number: int) -> None:
+        self.numbers.setdefault(change, set()).add(number)
+
+    def discard(self, change: int, number: int) -> None:
+        if rest := self.numbers.pop(change, set()) - {number}:
+            self.numbers[change] = rest
+
+    def by(self, number: int) -> list[int]:
+        return [id for id, numbers in self.numbers.items() if number in numbers]
+
+    def lock(self, number: int) -> asyncio.Lock:
+        """Held while a pull request is read and written, so that nothing acts on an older reading."""
+        return self._locks.setdefault(number, asyncio.Lock())

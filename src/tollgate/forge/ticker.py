@@ -10,9 +10,9 @@ from collections.abc import Hashable
 from dataclasses import dataclass
 
 from tollgate.api.schemas import ChangeView
-from tollgate.forge.interface import Forge, ForgeRefused, GateService
+from tollgate.forge.interface import Forge, ForgeRefused, ServiceForBridge
 from tollgate.forge.messages import Messages, stage
-from tollgate.forge.watched import Watched
+from tollgate.forge.terms import Watched
 
 PAGE = 1000
 DRIFT = 0.2
@@ -24,21 +24,21 @@ MOST_STATUSES_A_ROUND = 50
 @dataclass
 class Ticker:
     _forge: Forge
-    _service: GateService
+    _service: ServiceForBridge
     _messages: Messages
     _watched: Watched
-    # As `BlindSpells` keeps it.
+    # This is `OutageWindows.unconfirmed`.
     _unconfirmed: dict[int, int]
 
     def __post_init__(self) -> None:
-        # By change id: the change and the gist of its status, as they were when that was last set.
+        # Each id maps to the change and the gist of its status, as they were when that was last set.
         self._shown: dict[int, tuple[ChangeView, Hashable]] = {}
         self._warned: set[int] = set()
-        # Changes that a token queued. An admin's retry has not been compared with its pull request yet.
+        # A token queued these changes. An admin's retry has not been compared with its pull request yet.
         self._adopted: set[int] = set()
-        # By change id, the pull requests of the latest changes to end, while a cause may yet be found.
+        # Each of the latest changes to end maps to its pull request, while a cause may yet be found.
         self._ended: dict[int, int] = {}
-        # By change id: `because_of` and `passes_alone`, as they were when last looked at.
+        # Each change maps to its `because_of` and `passes_alone`, as they were when last looked at.
         self._causes: dict[int, tuple[tuple[int, ...], bool]] = {}
 
     async def read_queue(self) -> list[ChangeView]:

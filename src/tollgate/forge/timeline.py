@@ -99,7 +99,7 @@ def hidden_after(earlier: Sequence[Event]) -> Event:
 
 
 def without_its_merge(pull: Pull, *ignored: str) -> Pull:
-    """As if it were still open. After the merge, requests and events of the `ignored` kinds don't count."""
+    """Shows it as still open. After the merge, requests and events of the `ignored` kinds don't count."""
     closes = [index for index, each in enumerate(pull.events) if each.kind == "close"]
     # GitHub records a merge, and a close within the next second.
     merge = [index for index in closes if pull.events[index].at >= pull.events[closes[-1]].at - 1]
@@ -150,7 +150,7 @@ class Timeline:
         return Stop(deleted_at, asked_at > deleted_at) if deleted_at else None
 
     def lasting_voids(self, mergers: Set[str]) -> dict[str, str]:
-        """By event id. A command is answered as it stands, while a review's commit may be the head again."""
+        """A command is answered as it stands, while a review's commit may become the head again."""
         found = {
             each.event.id: each.void
             for each in self.signals(mergers)
@@ -176,7 +176,7 @@ class Timeline:
         return next((each for each in found if each.why), None)
 
     def cancelled_at(self, mergers: Set[str]) -> float:
-        """Since the last push."""
+        """Only a cancel since the last push counts."""
         cancels = (each for each in _since_the_push(self._pull.events) if is_cancel(each) and not each.twin)
         return next((each.at for each in cancels if self._reset(each, mergers)), 0)
 

@@ -11,18 +11,58 @@ from collections.abc import Iterable
 from tollgate.api.tries import TryRequest, TryView
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.forge.interface import Deferred, Event, Forge, Pull, TryService
-from tollgate.forge.messages import comments_by
+from tollgate.forge.messages import code_block, comments_by, first_few
 from tollgate.forge.report import ANSWER_SECONDS
 from tollgate.forge.terms import Terms
 from tollgate.forge.timeline import TRY, is_try
 from tollgate.forge.troubles import Troubles
-from tollgate.forge.try_messages import TryMessages, try_marker
+
+_HEADINGS = {"passed": "passed", "failed": "failed", "cancelled": "was cancelled", "lost": "has no result"}
+MOST_TESTS = 20
 
 # Anyone may comment, so one look answers only so many.
 MOST_ANSWERED = 10
 # The last leader may have gone between one of these endings and the telling of it.
 RECENT_ENDINGS = 50
 MOST_REMEMBERED = 10_000
+
+
+def try_marker(command: str, news: str) -> str:
+    return f"<!-- tollgate: try {command} {news} -->"
+
+
+class TryMessages:
+    """Text from jobs and people goes in code blocks only."""
+
+    def __init__(self, dashboard_url: str) -> None:
+        self._dashboard = dashboard_url.rstrip("/")
+
+    def acceptance(self, view: TryView) -> str:
+        return f"**Trying** commit {view.commit}, as {self._name(view)}. It runs on spare workers."
+
+    def refusal(self, why: str) -> str:
+        return f"**Not tried.**\n\n{code_block(why)}"
+
+    def nothing_to_cancel(self) -> str:
+        return "**Nothing was cancelled.** This pull request had no try under way."
+
+    def result(self, view: TryView, head: str) -> str:
+        parts = [f"**The try {_HEADINGS[view.state]}.** That is {self._name(view)}, of commit {view.commit}."]
+        if view.commit != head:
+            parts.append("That commit is **no longer the head** of this pull request.")
+        parts.append(code_block(view.summary))
+        for what, names in (("The failing tests", view.tests), ("The files in conflict", view.conflicts)):
+            if names:
+                listed = "\n".join(first_few(names, MOST_TESTS))
+                parts.append(f"{what}:\n\n{code_block(listed)}")
+        build = view.build
+        if build and (failed := [each for each in build.shards if each.outcome in ("failed", "timeout")]):
+            # No mask knows every secret, and a forge mails a comment to many who can't read the log.
+            parts.append(f"See [the log]({self._dashboard}/#/builds/{build.id}?shard={failed[0].shard}).")
+        return "\n\n".join([*parts, "A try lands nothing, and counts for no approval."])
+
+    def _name(self, view: TryView) -> str:
+        return f"[try {view.id}]({self._dashboard}/#/tries/{view.id})"
 
 
 class TryCommands:
@@ -40,7 +80,7 @@ class TryCommands:
         self._written: dict[tuple[int, str], None] = {}
 
     def note(self, pull: Pull) -> None:
-        """Of each reading. The answers come apart from the queue's, so that no try holds those up."""
+        """Takes each reading. The answers come apart from the queue's, so that no try holds those up."""
         if any(map(is_try, pull.events)) or self._service.has_tries(pull.number):
             self._read[pull.number] = pull
             self._has_work.set()
@@ -69,9 +109,7 @@ class TryCommands:
     async def _serve(self, pull: Pull) -> None:
         tries, standing = await self._service.of_pull(pull.number), self._forge.standing
         since = max(standing.connected_at, time.time() - ANSWER_SECONDS)
-        is_ours = self._terms.branch == (
-            pull.target if pull.target in standing.gated else min(standing.gated)
-        )
+        is_ours = self._terms.answers_commands_on(pull, standing.gated)
         commands = [each for each in pull.events if is_try(each) and each.at >= since and is_ours]
         commands = [each for each in commands if self._terms.key(pull, each) not in tries]
         unanswered = [each for each in commands if not self._has_said(pull, each.id, "ended")]

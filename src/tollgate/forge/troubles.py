@@ -15,7 +15,7 @@ MOST_SHOWN = 3
 
 class Troubles:
     def __init__(self) -> None:
-        # By activity. The one that failed last comes last.
+        # The activity that failed last comes last.
         self._errors: dict[str, str] = {}
 
     @property

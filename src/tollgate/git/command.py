@@ -15,8 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Protocol
 
-from tollgate.base.errors import Unavailable
-from tollgate.base.redaction import redact
+from tollgate.base.errors import Unavailable, redact
 from tollgate.runtime.folders import make_folder
 from tollgate.runtime.git_auth import as_variables, secret_in
 
@@ -236,7 +235,7 @@ def is_disk_full(error: Exception) -> bool:
 
 
 def is_shortage(error: Exception) -> bool:
-    """Of memory, file descriptors or processes."""
+    """Whether git ran short of memory, file descriptors or processes."""
     return bool(_SHORTAGE.search(_own_words(error)))
 
 

@@ -10,7 +10,6 @@ from tollgate.core.model import Approval
 from tollgate.git.command import Run
 from tollgate.git.objects import Objects
 
-MOST_BODY = 64_000
 _CHANGE = re.compile(r"^Tollgate-Change: (\d{1,18}) ([0-9a-f]{40}) (\S*)$", re.M | re.A)
 _FIXUP = re.compile(r"^(?:(?:fixup|squash|amend)! )+")
 _GATE = re.compile(r"^Tollgate-Gate: (\S+)$", re.M)
@@ -61,7 +60,10 @@ def parse_landed(commit: str, tree: str, message: str) -> LandingCommit | None:
 
 
 async def read_landings(git: Run, commits: Collection[str], *walk: str) -> list[LandingCommit]:
-    """Those of `commits` that have the gate's trailers. With options for a `walk`, also their ancestors."""
+    """Returns those of `commits` that have the gate's trailers.
+
+    With options for a `walk`, also their ancestors.
+    """
     if not commits:
         return []
     options = ("--stdin", "-z", "--format=%H %T %B", "--grep=^Tollgate-Build: ")

@@ -43,7 +43,10 @@ class EveryFile:
         self.tree = ""
 
     def write(self, base: str, tree: str) -> Iterator[None]:
-        """Both are ids of trees. It yields after each folder, so that the caller can share its event loop."""
+        """`base` and `tree` are ids of trees.
+
+        It yields after each folder, so that the caller can share its event loop.
+        """
         top = Entry(stat.S_IFDIR, bytes.fromhex(base)), Entry(stat.S_IFDIR, bytes.fromhex(tree))
         # A path may have more parts than Python's own stack has room for.
         stack = [top]

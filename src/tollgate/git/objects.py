@@ -100,7 +100,7 @@ class Objects:
         return self.kinds([oid])[0]
 
     def kinds(self, oids: Sequence[str]) -> list[str | None]:
-        """As `kind`, for well-formed ids. Many share one wait for git."""
+        """Does what `kind` does, for ids that are well formed. Many share one wait for git."""
         ids = list(map(bytes.fromhex, oids))
         with self._noting_damage():
             try:
@@ -118,7 +118,7 @@ class Objects:
             return str(found.target) if found else None
 
     def read_ahead(self, commits: Iterable[str]) -> None:
-        """For `tree_of` and `parents_of`. Many share each wait for git."""
+        """Reads what `tree_of` and `parents_of` will need. Many share each wait for git."""
         ids = [bytes.fromhex(each) for each in dict.fromkeys(commits) if each not in self._known_facts]
         with self._noting_damage():
             for id, content in self._reader.read_small(ids, b"commit"):
@@ -164,7 +164,7 @@ class Objects:
         return self.read(bytes.fromhex(tag)).removeprefix(b"object ")[:40].decode()
 
     def size_of(self, *oids: bytes) -> int:
-        """Of all of them together."""
+        """The size of all these objects together."""
         with self._noting_damage():
             return sum(self._reader.sizes(oids))
 

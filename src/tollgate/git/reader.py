@@ -43,7 +43,7 @@ def object_id(kind: bytes, content: bytes) -> bytes:
 
 
 class ObjectReader:
-    """For one thread at a time. Git starts at the first question, and again after any fault."""
+    """Only one thread at a time may use it. Git starts at the first question, and again after any fault."""
 
     def __init__(self, git_dir: Path, env: Mapping[str, str] | None = None) -> None:
         self._git_dir = git_dir
@@ -51,16 +51,13 @@ class ObjectReader:
         self._git: _CatFile | None = None
 
     def close(self) -> None:
-        """Also lets go of packs that have been deleted."""
+        """Stops git, which also lets go of packs that have been deleted."""
         if self._git:
             self._git.stop()
         self._git = None
 
-    def header(self, id: bytes) -> Header | None:
-        """None if it is missing."""
-        return self.headers([id])[0]
-
     def headers(self, ids: Sequence[bytes]) -> list[Header | None]:
+        """A missing object has None."""
         found = []
         for first in range(0, len(ids), IDS_AT_ONCE):
             with self._asking(b"info", batch := ids[first : first + IDS_AT_ONCE]) as answers:

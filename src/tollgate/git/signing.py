@@ -31,7 +31,7 @@ class Signer:
 
     @property
     def fingerprint(self) -> str:
-        """As `ssh-keygen -l` and the forges show it."""
+        """The key's fingerprint, as `ssh-keygen -l` and the forges show it."""
         return "SHA256:" + base64.b64encode(hashlib.sha256(self._public).digest()).decode().rstrip("=")
 
     def sign(self, commit: bytes) -> bytes:

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from tollgate.base.config import Job
 from tollgate.base.globs import Place
-from tollgate.base.job_paths import JobMarks
+from tollgate.base.paths import JobMarks
 from tollgate.git.trees import ABSENT, SUBMODULE, Compared, Entry
 from tollgate.runtime.turns import Turns
 
@@ -70,7 +70,7 @@ class Touched:
         if SUBMODULE in modes:
             # Any of its files may have changed.
             folder.marks |= self._globs.marks_within(inside)
-        before, after = (side.id * (side.mode == stat.S_IFDIR) for side in (old, new))
+        before, after = old.folder_id, new.folder_id
         if before == after:
             return None
         marks = self._without_opening(pair := (inside, before, after))

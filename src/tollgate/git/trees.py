@@ -9,6 +9,7 @@ from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from itertools import chain, islice
 from typing import NamedTuple
 
+EMPTY_TREE = "4b825dc642cb6eb9a060e54bf8d69288fbee4904"
 SUBMODULE = 0o160000
 EXECUTABLE = stat.S_IFREG | stat.S_IXUSR
 _ENTRY = re.compile(rb"[0-7]++ [^\0]++\0.{20}", re.S)
@@ -29,6 +30,11 @@ class Entry(NamedTuple):
     def is_file(self) -> bool:
         return self.mode not in (stat.S_IFDIR, SUBMODULE)
 
+    @property
+    def folder_id(self) -> bytes:
+        """It is empty for anything but a directory."""
+        return self.id if self.mode == stat.S_IFDIR else b""
+
 
 ABSENT = Entry(0, b"")
 
@@ -41,7 +47,7 @@ class Difference(NamedTuple):
 
     @property
     def is_directory(self) -> bool:
-        """On every side that has it."""
+        """Whether it is a directory on every side that has it."""
         return all(stat.S_ISDIR(side.mode) for side in (self.old, self.new) if side.id)
 
 
@@ -76,7 +82,8 @@ class Listing:
         for number in numbers:
             self._entries(number).pop(name, None)
         if entry.id:
-            self._entries(numbers[stat.S_ISDIR(entry.mode)])[name] = entry
+            as_file, as_folder = numbers
+            self._entries(as_folder if stat.S_ISDIR(entry.mode) else as_file)[name] = entry
 
     def pieces(self) -> Iterator[bytes]:
         """Together they are the tree's content."""
@@ -84,7 +91,7 @@ class Listing:
             yield join_tree(self._parsed[number]) if number in self._edited else content
 
     def _slices_for(self, name: bytes) -> tuple[int, int]:
-        """As a file, and as a directory."""
+        """The slices where that name would stand as a file, and as a directory."""
         return bisect_right(self._starts, name), bisect_right(self._starts, name + b"/")
 
     def _find(self, number: int, name: bytes) -> Entry | None:
@@ -112,7 +119,7 @@ def parse_tree(content: bytes) -> dict[bytes, Entry]:
 
 def join_tree(entries: Mapping[bytes, Entry]) -> bytes:
     """Git sorts a directory as if its name ended in a slash."""
-    names = sorted(entries, key=lambda name: name + b"/" * stat.S_ISDIR(entries[name].mode))
+    names = sorted(entries, key=lambda name: name + b"/" if stat.S_ISDIR(entries[name].mode) else name)
     return b"".join(b"%o %s\0%s" % (_written(entries[name].mode), name, entries[name].id) for name in names)
 
 
@@ -156,7 +163,7 @@ def differences(
         below = []
         for name, was, now in edits(read_tree, old, new):
             yield Difference(prefix + name, name, was, now)
-            old, new = was.id * (was.mode == stat.S_IFDIR), now.id * (now.mode == stat.S_IFDIR)
+            old, new = was.folder_id, now.folder_id
             if old != new and new not in closed:
                 below.append((prefix + name + b"/", old, new))
         pending += reversed(below)
@@ -240,7 +247,7 @@ def _slice_end(content: bytes, start: int) -> int:
 
 def _place(entry: bytes) -> bytes:
     mode, _, rest = entry.partition(b" ")
-    return rest[:-21] + b"/" * stat.S_ISDIR(_mode(mode))
+    return rest[:-21] + b"/" if stat.S_ISDIR(_mode(mode)) else rest[:-21]
 
 
 def by_name(entries: Iterable[bytes]) -> dict[bytes, Entry]:

@@ -2,31 +2,93 @@
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
+from pathlib import Path
 
 import aiohttp
 import msgspec
 from aiohttp import web
+from yarl import URL
 
-from tollgate.api.gates import Gates, GateState, GateSummary
-from tollgate.api.schemas import SIGN_IN_PATH
+from tollgate.api.schemas import SIGN_IN_PATH, Gates, GateState, GateSummary
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound, Unavailable
 from tollgate.base.gates import FOR_WORKERS, GATE_ROUTE, repository_of
 from tollgate.coordinator.http.forwarding import ANSWER_SECONDS, require_caller
 from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.http.server import MOST_REPORT_BYTES, MOST_WEBHOOK_BYTES
-from tollgate.coordinator.leadership.health import CoordinatorHealth
+from tollgate.coordinator.leadership.standbys import CoordinatorHealth
 from tollgate.dashboard.routes import errors_as_pages
 from tollgate.forge.interface import WEBHOOKS
-from tollgate.installation.doors import Doors, passed_on
 from tollgate.protocol.version import PROTOCOL
 from tollgate.runtime.net import gate_in, json_errors, json_response
 from tollgate.runtime.tokens import Tokens
 
+_OF_ONE_HOP = ("connection", "keep-alive", "transfer-encoding", "expect")
+# The server has unpacked the body already.
+_OF_THE_BODY = ("content-length", "content-encoding")
+
 # A gate that is frozen must not hold up the answer about the others. Gitea waits 5 s for a webhook's.
 STATUS_SECONDS, WEBHOOK_SECONDS = 2.0, 4.0
 SIGN_IN_PATHS = (SIGN_IN_PATH, "/v1/sign-in", "/v1/sessions")
+
+
+def passed_on(headers: Mapping[str, str], *dropped: str) -> list[tuple[str, str]]:
+    return [each for each in headers.items() if each[0].lower() not in (*_OF_ONE_HOP, *dropped)]
+
+
+class GateConnections:
+    """The front's connections to the processes of its gates."""
+
+    def __init__(self, socket_of: Callable[[str], str]) -> None:
+        self._socket_of = socket_of
+        self._sessions: dict[str, aiohttp.ClientSession] = {}
+
+    @contextlib.asynccontextmanager
+    async def send(
+        self, gate: str, request: web.Request, path: str, body: object = None
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        """Sends a request to the gate, with the method and headers of `request`.
+
+        The gate checks its token.
+        """
+        try:
+            reply = await self._session(gate).request(
+                request.method,
+                URL(f"http://gate{path}", encoded=True),
+                headers=passed_on(request.headers, *_OF_THE_BODY),
+                data=body,
+                allow_redirects=False,
+            )
+        except aiohttp.ClientError:
+            if isinstance(damage := request.content.exception(), web.RequestPayloadError):
+                raise damage from None
+            raise Unavailable(
+                f"gate {gate} is starting on this coordinator: if that lasts, see its log"
+            ) from None
+        async with reply:
+            yield reply
+
+    async def shut(self, gate: str) -> None:
+        """No later request reaches its present process."""
+        Path(self._socket_of(gate)).unlink(missing_ok=True)
+        if session := self._sessions.pop(gate, None):
+            await session.close()
+
+    async def aclose(self) -> None:
+        for session in self._sessions.values():
+            await session.close()
+
+    def _session(self, gate: str) -> aiohttp.ClientSession:
+        if gate not in self._sessions:
+            self._sessions[gate] = aiohttp.ClientSession(
+                connector=aiohttp.UnixConnector(self._socket_of(gate), limit=0),
+                timeout=aiohttp.ClientTimeout(total=None),
+                cookie_jar=aiohttp.DummyCookieJar(),
+                auto_decompress=False,
+                skip_auto_headers=("Accept", "Accept-Encoding", "Content-Type", "User-Agent"),
+            )
+        return self._sessions[gate]
 
 
 class _Repository(msgspec.Struct):
@@ -38,8 +100,8 @@ class _Delivery(msgspec.Struct):
 
 
 class Front:
-    def __init__(self, doors: Doors, tokens: Tokens, gates: Mapping[str, Config]) -> None:
-        self._doors, self._tokens, self.gates = doors, tokens, gates
+    def __init__(self, connections: GateConnections, tokens: Tokens, gates: Mapping[str, Config]) -> None:
+        self._connections, self._tokens, self.gates = connections, tokens, gates
         self.app = web.Application(
             middlewares=[json_errors, errors_as_pages], client_max_size=MOST_WEBHOOK_BYTES
         )
@@ -79,7 +141,7 @@ class Front:
         require_caller(request)
         if "gate" in request.match_info:
             path = "/" + path.split("/", 3)[3]
-        async with self._doors.send(
+        async with self._connections.send(
             gate, request, path, request.content if request.body_exists else None
         ) as reply:
             response = web.StreamResponse(status=reply.status, headers=passed_on(reply.headers))
@@ -103,7 +165,7 @@ class Front:
     ) -> Reply:
         try:
             self._require_running(gate)
-            async with asyncio.timeout(seconds), self._doors.send(gate, request, path, body) as reply:
+            async with asyncio.timeout(seconds), self._connections.send(gate, request, path, body) as reply:
                 return Reply(reply.status, await reply.read())
         except (TimeoutError, aiohttp.ClientError):
             why = f"gate {gate} does not answer on this coordinator"

@@ -18,14 +18,13 @@ from tollgate.base.config import Config
 from tollgate.base.gates import gate_path
 from tollgate.coordinator.main import run_coordinator
 from tollgate.runtime.folders import make_folder
-from tollgate.runtime.process import log_to_stderr, run_role
-from tollgate.runtime.supervisor import fork
+from tollgate.runtime.process import fork, log_to_stderr, run_role
 from tollgate.store.batching import run_batcher
 
 log = structlog.get_logger()
 
 PR_SET_PDEATHSIG = 1
-LOOK_SECONDS = 0.2
+POLL_SECONDS = 0.2
 # From one start of a gate to the next, and from asking it to stop to killing it.
 RESTART_SECONDS = 3.0
 STOP_SECONDS = 5.0
@@ -115,7 +114,7 @@ class _Keeper:
         gates: Mapping[str, Config] = {}
         with contextlib.suppress(EOFError):
             while True:
-                gates = orders.recv() if orders.poll(LOOK_SECONDS) else gates
+                gates = orders.recv() if orders.poll(POLL_SECONDS) else gates
                 wanted = {gate: each for gate, each in gates.items() if not each.repo.stopped}
                 if any_gate := next((each for each in wanted.values() if each.cluster.stores), None):
                     wanted = {BATCHER: self._for_batcher(any_gate), **wanted}
@@ -178,5 +177,5 @@ class _Keeper:
 
 
 def _die_with_parent() -> None:
-    """Or a gate could still be at work in its mirror when the service has started again."""
+    """Without this, a gate could still be at work in its mirror when the service has started again."""
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)

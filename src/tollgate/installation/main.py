@@ -11,11 +11,11 @@ from pathlib import Path
 
 import structlog
 
-from tollgate.base.config import Config, load_config
+from tollgate.base.config import Config
+from tollgate.base.config_file import load_config
 from tollgate.base.errors import TollgateError
 from tollgate.coordinator.main import run_coordinator
-from tollgate.installation.doors import Doors
-from tollgate.installation.front import Front
+from tollgate.installation.front import Front, GateConnections
 from tollgate.installation.keeper import RunFolder, keeper
 from tollgate.runtime.net import serve
 from tollgate.runtime.private_paths import declare_role
@@ -54,7 +54,7 @@ def run_gates(config_file: Path, config: Config, name: str, folder: Path) -> Non
     tokens = Tokens(config.security.tokens_dir)
     tokens.own("cluster")
     run, url = RunFolder(folder), config.cluster.coordinators[name]
-    front = Front(doors := Doors(run.socket), tokens, _by_name(config))
+    front = Front(connections := GateConnections(run.socket), tokens, _by_name(config))
 
     async def follow_the_file(line: Connection, file_changed: asyncio.Event) -> None:
         while True:
@@ -66,11 +66,14 @@ def run_gates(config_file: Path, config: Config, name: str, folder: Path) -> Non
             front.gates = _by_name(new) if new else before
             for gate in before:
                 if before[gate] != front.gates.get(gate):
-                    await doors.shut(gate)
+                    await connections.shut(gate)
 
     async def serve_gates(line: Connection) -> None:
         # Listen first: a second copy of this coordinator stops here, before any gate touches its mirror.
-        async with contextlib.aclosing(doors), serve(front.app, url, config.security, ends_with_caller=True):
+        async with (
+            contextlib.aclosing(connections),
+            serve(front.app, url, config.security, ends_with_caller=True),
+        ):
             with _hangups() as file_changed:
                 await race(follow_the_file(line, file_changed), _watch(line, run))
 

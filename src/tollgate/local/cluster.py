@@ -19,7 +19,8 @@ from msgspec.structs import replace
 from yarl import URL
 
 from tollgate.api.client import ApiError, Client
-from tollgate.base.config import CONFIG_FILE, SQLITE_FILE, Config, OtherGate, load_config
+from tollgate.base.config import CONFIG_FILE, SQLITE_FILE, Config, OtherGate
+from tollgate.base.config_file import load_config
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.base.gates import DEFAULT_GATE, gate_path, repository_of
 from tollgate.local import layout, processes, readiness
@@ -114,7 +115,7 @@ class LocalCluster:
         return processes.find(node)
 
     def gate_process(self, coordinator: Node, gate: str) -> psutil.Process:
-        """Of one among several gates."""
+        """Returns the process of one among several gates."""
         return psutil.Process(int(Path(coordinator.dir, "run", f"{gate}.pid").read_text()))
 
     def token(self, right: Right) -> str:

@@ -6,7 +6,8 @@ from typing import Any
 import msgspec
 import tomlkit
 
-from tollgate.base.config import Config, load_config
+from tollgate.base.config import Config
+from tollgate.base.config_file import load_config
 from tollgate.base.errors import TollgateError
 from tollgate.local.manifest import write_private
 

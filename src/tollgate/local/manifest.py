@@ -33,7 +33,7 @@ class Shape(Struct, frozen=True, kw_only=True):
 class Node(Struct, kw_only=True):
     name: str
     role: Role
-    # Of its latest process. None before the first start.
+    # This is the id of its latest process. None before the first start.
     pid: int | None = None
     dir: str
     log: str
@@ -61,7 +61,7 @@ class Manifest(Struct, kw_only=True):
     draining: list[Node] = []
     # False until the store's members have formed their cluster. Only then may they start with --init.
     formed: bool = False
-    # From `down` to the next start. A client need not wait for a failover then.
+    # This is true from `down` to the next start. A client need not wait for a failover then.
     stopped: bool = False
     running_gates: tuple[str, ...] = (DEFAULT_GATE,)
     # The repository and branch of each gate that has been under [[gates]]. Its data outlasts its table.

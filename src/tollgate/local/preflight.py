@@ -1,4 +1,7 @@
-"""Finds what would keep a gate from working, before any process of it starts."""
+"""Finds what would keep a gate from working, before any process of it starts.
+
+It also says what an operator should know at once about how jobs will run.
+"""
 
 import asyncio
 import contextlib
@@ -6,6 +9,7 @@ import functools
 import os
 import shutil
 import socket
+import ssl
 import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
@@ -14,13 +18,12 @@ from urllib.parse import urlsplit
 
 from msgspec import Struct
 
-from tollgate.base.config import Ci, Config
+from tollgate.base.config import Ci, Config, Job, Security
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE
 from tollgate.base.jobs_file import JobSet
 from tollgate.ci.cached_results import check_caches
-from tollgate.ci.trial import CiTrial
-from tollgate.ci.trial_reports import open_reports
+from tollgate.ci.trial import CiTrial, open_reports
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.assumptions import Trial
 from tollgate.forge.registry import git_credentials, open_forge, settings_of
@@ -28,19 +31,51 @@ from tollgate.git.merge.jobs_files import JobsFiles
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin
 from tollgate.git.signing import Signer
-from tollgate.local.certificate_names import names_host
 from tollgate.runtime.git_auth import shown_url
 from tollgate.runtime.logins import read_logins
 from tollgate.runtime.net import client_context, client_session, listen_host, server_context
 from tollgate.runtime.tokens import WEBHOOK_SECRET, Right, Tokens
 from tollgate.store.guard.process import check_members, find_etcd
+from tollgate.worker.reaper.signal_watch import why_signals_go_unseen
 from tollgate.worker.runner import runner_named
-from tollgate.worker.sandbox.home import require_separate_homes
-from tollgate.worker.sandbox.isolation import Isolation
+from tollgate.worker.sandbox.isolation import Isolation, why_unsealed
+from tollgate.worker.sandbox.own_folders import require_separate_homes
 from tollgate.worker.sandbox.sandbox import Sandbox
+
+# OpenSSL's X509_V_ERR_HOSTNAME_MISMATCH and X509_V_ERR_IP_ADDRESS_MISMATCH.
+_OTHER_HOST = (62, 64)
+_FLIGHTS = 3
 
 # A running gate shares the host's limit on pushes, so a check that meets it waits a minute and starts over.
 LIMIT_SECONDS, LIMIT_TRIES = 60, 3
+
+SHARED_LOCKS = (
+    "A sealed job has its own home and /tmp, so a lock there keeps no other job out. Put a lock that jobs"
+    " share in a folder of its own, and list that in security.show_to_jobs, or give each worker --show"
+)
+
+
+def names_host(security: Security, host: str) -> bool:
+    """Whether a node that shows the configured certificate would be believed at that host.
+
+    It makes a handshake in memory, and raises if the certificate would be refused at any host.
+    """
+    up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
+    trusting = ssl.create_default_context(cafile=security.tls_ca)
+    try:
+        client = trusting.wrap_bio(down, up, server_hostname=host)
+    except ValueError:
+        raise TollgateError(f"{host!r} is not a valid host name") from None
+    server = server_context(security).wrap_bio(up, down, server_side=True)
+    try:
+        for side in (client, server) * _FLIGHTS:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                side.do_handshake()
+    except ssl.SSLCertVerificationError as error:
+        if error.verify_code in _OTHER_HOST:
+            return False
+        raise TollgateError(f"nodes would refuse {security.tls_cert}: {error.verify_message}") from None
+    return True
 
 
 class Finding(Struct):
@@ -62,7 +97,7 @@ async def check_jobs(config: Config) -> str:
 
 
 def check_isolation(config: Config) -> None:
-    """For workers on this machine."""
+    """Raises unless a worker on this machine could isolate a job."""
     require_separate_homes(config.security.job_user)
     with tempfile.TemporaryDirectory(prefix="tollgate-check-") as scratch:
         shown = tuple(map(Path, config.security.show_to_jobs))
@@ -138,7 +173,7 @@ async def check_certificates(config: Config) -> str:
     if lacking := (here if is_own else hosts.keys()) - named:
         raise TollgateError(
             f"{security.tls_cert} does not name {', '.join(sorted(lacking))}, so no node there would be"
-            " trusted: see docs/runbook.md#replace-the-certificates"
+            " trusted: see docs/operate/runbook.md#replace-the-certificates"
         )
     return f"{security.tls_cert} matches its key" + (
         f", and names {', '.join(sorted(named))}" if named else ""
@@ -184,7 +219,7 @@ async def check_origin(config: Config) -> str:
 
 
 async def check_jobs_file(config: Config) -> str:
-    """As the branch has it now."""
+    """Checks the jobs file as the branch has it now."""
     async with _scratch_mirror(config) as mirror:
         found = JobsFiles(config, mirror.objects).in_tree((await mirror.refresh(pins=False)).tree)
     if not isinstance(found, JobSet):
@@ -265,3 +300,35 @@ async def _finding(name: str, check: Callable[[], Awaitable[str]], tries: int = 
             return Finding(name, False, str(error))
     await asyncio.sleep(LIMIT_SECONDS)
     return await _finding(name, check, tries - 1)
+
+
+def isolation_of(config: Config) -> Isolation:
+    security = config.security
+    shown = tuple(map(Path, security.show_to_jobs))
+    return Isolation(enabled=security.isolate_jobs, user=security.job_user, show=shown)
+
+
+def advice_on_jobs(gates: Sequence[Config]) -> dict[str, str]:
+    """Returns advice by topic, for workers on this host that run as this account."""
+    # A jobs file has not been read yet, so one usual job stands for it.
+    known = (job for gate in gates for job in ([Job(command="true")] if gate.repo.jobs_file else gate.jobs))
+    jobs = [job for job in known if job.runner == "shell" or not job.asks_for_seal]
+    if not jobs:
+        return {}
+    try:
+        why = why_unsealed(isolation_of(gates[0]))
+    except (TollgateError, KeyError) as error:
+        why = f"isolation can't be tried: {error}"
+    advice = {}
+    if alone := sorted({job.name for job in jobs if job.runs_alone(can_seal=why is None)}):
+        cause = why or f"{', '.join(alone)} has sealed = false: remove that, or confine it with a label"
+        advice["sealing"] = f"Jobs are not sealed, so they take turns on this host, one at a time: {cause}"
+        if any(gate.shards > 1 for gate in gates):
+            advice["sealing"] += (
+                ". With fewer hosts than shards, a build's shards take turns, and can't wait for each other"
+            )
+    if any(job.name not in alone for job in jobs):
+        advice["locks"] = SHARED_LOCKS
+    if unseen := why_signals_go_unseen():
+        advice["signals"] = unseen[0].upper() + unseen[1:]
+    return advice

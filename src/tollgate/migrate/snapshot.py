@@ -91,5 +91,3 @@ def _release(state: State, commit: str, merged_at: float) -> None:
     for change in map(state.changes.__getitem__, state.holders.pop(commit, ())):
         if change.approved_at > merged_at:
             state.holders.setdefault(commit, []).append(change.id)
-        else:
-            change.times_reached += 1

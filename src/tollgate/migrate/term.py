@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from tollgate.core.appeals.model import RUN_REASONS
 from tollgate.core.state import State
 
 
@@ -18,6 +19,7 @@ def begin_format(state: State, new_format: int) -> None:
         _begin_format_6(state)
     if state.format < 7 <= new_format:
         state.awaits_sealing_choice = True
+        _restart_proofs(state)
 
 
 def _begin_format_4(state: State) -> None:
@@ -31,6 +33,17 @@ def _begin_format_4(state: State) -> None:
 def _begin_format_6(state: State) -> None:
     for id in taken_along(state, [id for id in state.queue if state.changes[id].urgent]):
         state.changes[id].taken_along = True
+
+
+def _restart_proofs(state: State) -> None:
+    """Old records replay by today's rules, which may not excuse a failure that the rules of its day did.
+
+    So no earlier failure or control counts towards a verdict. The failures still count against a landing.
+    """
+    state.blame_from = state.index
+    for build in state.builds.values():
+        if build.reason in RUN_REASONS and not build.excused:
+            build.excused = build.excused_by_guess = True
 
 
 def taken_along(state: State, promoted: Sequence[int]) -> tuple[int, ...]:

@@ -13,4 +13,7 @@ A new leader, or a full log, starts a new stream. A machine reaches the new root
 
 A worker finds what else it lacks while it checks a tree out, and asks for it through its cell. Only the
 leader talks to other servers, so no worker holds a credential or needs a route to them.
+
+Read `ticket` first, then `transfer` and `format`, and then the leader's side in `publish/`. `declarations`
+reads what a tree needs from elsewhere, and `disk` keeps it. `faults` and `room` say whose fault a failure is.
 """

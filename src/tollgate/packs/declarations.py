@@ -6,6 +6,7 @@ import re
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+from tollgate.git.command import Run
 from tollgate.packs.requests import Pointer
 
 # Git-lfs takes nothing longer for a pointer.
@@ -45,7 +46,7 @@ def parse_pointer(content: bytes) -> PointerFile | None:
 
 
 def batches(pointers: Iterable[Pointer]) -> list[tuple[Pointer, ...]]:
-    """Those that a server must hold."""
+    """Returns the pointers that a server must hold, in batches that fit a request."""
     ordered = tuple(sorted(set(pointers) - {EMPTY}))
     return [ordered[first : first + POINTERS_AT_ONCE] for first in range(0, len(ordered), POINTERS_AT_ONCE)]
 
@@ -59,7 +60,7 @@ def lfs_url(lfsconfig: Mapping[str, str]) -> str | None:
 
 
 def submodule_names(gitmodules: Mapping[str, str]) -> dict[str, str]:
-    """By path, for those that a recursive clone would fetch."""
+    """The names of the submodules that a recursive clone would fetch, by path."""
     names = (found[1] for key in gitmodules if (found := re.fullmatch(r"submodule\.(.*)\.path", key)))
     return {
         gitmodules[f"submodule.{name}.path"]: name
@@ -69,5 +70,39 @@ def submodule_names(gitmodules: Mapping[str, str]) -> dict[str, str]:
 
 
 def submodule_urls(gitmodules: Mapping[str, str]) -> dict[str, str]:
-    """Of the same."""
+    """The URLs of the submodules that a recursive clone would fetch, by path."""
     return {path: gitmodules[f"submodule.{name}.url"] for path, name in submodule_names(gitmodules).items()}
+
+
+async def files_to_fill(
+    git: Run, written: Mapping[str, bytes], config: Mapping[str, str]
+) -> dict[str, PointerFile]:
+    """Returns those of the `written` files that a developer's clone would fill.
+
+    `config` is from `.lfsconfig`.
+    """
+    pointers = {path: found for path, content in written.items() if (found := parse_pointer(content))}
+    paths = await with_attribute(git, pointers, "filter", "lfs")
+    if included := config.get("lfs.fetchinclude"):
+        paths &= await _matching(git, included)
+    if excluded := config.get("lfs.fetchexclude"):
+        paths -= await _matching(git, excluded)
+    return {path: pointers[path] for path in paths}
+
+
+async def with_attribute(git: Run, paths: Iterable[str], name: str, value: str) -> set[str]:
+    fields = nul_split(await git("check-attr", "--cached", "-z", "--stdin", name, stdin=nul_joined(paths)))
+    return {path for path, found in zip(fields[::3], fields[2::3], strict=True) if found == value}
+
+
+async def _matching(git: Run, patterns: str) -> set[str]:
+    options = (f"--exclude={pattern.strip()}" for pattern in patterns.split(","))
+    return set(nul_split(await git("ls-files", "-z", "--cached", "--ignored", *options)))
+
+
+def nul_joined(paths: Iterable[str]) -> bytes:
+    return b"".join(os.fsencode(path) + b"\0" for path in paths)
+
+
+def nul_split(output: bytes) -> list[str]:
+    return os.fsdecode(output).split("\0")[:-1]

@@ -48,7 +48,7 @@ class Packed(NamedTuple):
 
 
 def write(objects: Sequence[Packed]) -> Pack:
-    """For a few small objects. A tree is stored as its difference from the last one at its path."""
+    """Packs a few small objects. A tree is stored as its difference from the last one at its path."""
     entries, bodies, offset = list[tuple[bytes, bytes, int]](), list[bytes](), _PACK_HEADER.size
     last_at: dict[bytes, tuple[int, bytes]] = {}
     for id, path, kind, content in objects:

@@ -14,7 +14,7 @@ Via = tuple[str, ...]
 
 
 class Pointer(Struct, frozen=True, order=True, array_like=True):
-    """To an LFS object."""
+    """A pointer to an LFS object."""
 
     oid: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
     size: int

@@ -33,7 +33,7 @@ def is_full(folder: Path) -> bool:
 
 
 def fault_for_no_room(folder: Path) -> type[Unavailable]:
-    """For the leader and cells, once they have deleted the part that did fit."""
+    """The error for the leader or a cell to raise, once it has deleted the part that did fit."""
     return TooLarge if folder.exists() and not is_nearly_full(folder) else Unavailable
 
 

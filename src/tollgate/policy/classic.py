@@ -5,7 +5,7 @@ from tollgate.core import records as r
 from tollgate.core.model import Build, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Memory
-from tollgate.core.state_view import StateView
+from tollgate.core.views import StateView
 
 WINDOW_START = 20
 

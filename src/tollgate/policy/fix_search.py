@@ -7,7 +7,7 @@ from tollgate.base.config import Config
 from tollgate.core.model import FIRST, Build, Candidate, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Idle, Memory
-from tollgate.core.state_view import StateView
+from tollgate.core.views import StateView
 
 PROMPT_TRIES = 2
 # A queued change's builds stay in the state, so even the head's tries must thin out.
@@ -120,7 +120,9 @@ class FixSearch(Idle):
         tries = [each for each in state.chain_builds(candidate) if each.state not in ("cancelled", "lost")]
         tries = [each for each in tries if state.can_land(each, candidate)]
         passes = (
-            each for each in tries if each.state == "passed" and each.started_index > state.doubt.well_until
+            each
+            for each in tries
+            if each.state == "passed" and each.started_index > state.main_trouble.well_until
         )
         if candidate.broken or any(each.live for each in tries) or any(map(self._can_land, passes)):
             return False

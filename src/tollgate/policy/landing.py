@@ -4,8 +4,7 @@ import math
 from collections.abc import Callable, Iterator
 from itertools import islice
 
-from tollgate.core.limits import MAX_PARTS_PER_PUSH
-from tollgate.core.model import Build, Candidate
+from tollgate.core.model import MAX_PARTS_PER_PUSH, Build, Candidate
 from tollgate.core.planner import Planner
 
 # As shares of a pass's length: how much later a build may have started, and how long it may have

@@ -11,7 +11,7 @@ from tollgate.core import records as r
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Memory
-from tollgate.core.state_view import StateView
+from tollgate.core.views import StateView
 from tollgate.policy.landing import cancel_other_futures, end_front
 
 FAILURES_TO_REJECT = 2

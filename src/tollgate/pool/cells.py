@@ -10,28 +10,28 @@ import structlog
 
 from tollgate.base.config import Cluster
 from tollgate.base.errors import Unavailable
-from tollgate.protocol.cell_status import cell_status
 from tollgate.protocol.connection import (
     LINK_ERRORS,
     Connection,
+    cell_status,
     describe,
+    greet_cell,
     hang_up,
     jittered,
     patience,
     silence_seconds,
 )
-from tollgate.protocol.greeting import greet_cell
 from tollgate.protocol.messages import (
     LEADER_PATH,
     LOG_PATH,
     NO_SUCH_LOG,
-    Claim,
     Forward,
     Gone,
-    Order,
+    PoolDemand,
     Refused,
     Report,
     Synced,
+    WorkerCommand,
 )
 from tollgate.protocol.version import PROTOCOL, OtherProtocol
 from tollgate.runtime.idleness import rest
@@ -49,8 +49,8 @@ class LogReply(NamedTuple):
     data: bytes
 
 
-News = Report | Gone | Synced | Claim | LinkEnded
-_decoder = msgspec.msgpack.Decoder(Report | Gone | Synced | Claim | Refused)
+News = Report | Gone | Synced | PoolDemand | LinkEnded
+_decoder = msgspec.msgpack.Decoder(Report | Gone | Synced | PoolDemand | Refused)
 
 REDIAL_SECONDS = 0.25
 LOG_SECONDS = 3.0
@@ -93,14 +93,14 @@ class Cells:
     def is_up(self, cell: str) -> bool:
         return cell in self._links
 
-    def send(self, cell: str, worker: str, order: Order) -> None:
-        # Without a link the order is dropped, and the next link begins with a report from every worker.
+    def send(self, cell: str, worker: str, command: WorkerCommand) -> None:
+        # Without a link the command is dropped, and the next link begins with a report from every worker.
         if link := self._links.get(cell):
-            link.send(Forward(worker=worker, order=msgspec.Raw(msgspec.msgpack.encode(order))))
+            link.send(Forward(worker=worker, command=msgspec.Raw(msgspec.msgpack.encode(command))))
 
-    def claim(self, cell: str, claim: Claim) -> None:
+    def send_demand(self, cell: str, demand: PoolDemand) -> None:
         if link := self._links.get(cell):
-            link.send(claim)
+            link.send(demand)
 
     async def dial(self, cell: str, heard: Callable[[str, News], None]) -> None:
         """Stays connected to `cell` for good."""
@@ -133,7 +133,7 @@ class Cells:
             )
         self._mismatches.pop(cell, None)
 
-        def receive(news: Report | Gone | Synced | Claim | Refused) -> None:
+        def receive(news: Report | Gone | Synced | PoolDemand | Refused) -> None:
             if isinstance(news, Refused):
                 self._refused[cell] = news.reasons
             else:

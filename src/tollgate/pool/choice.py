@@ -11,10 +11,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tollgate.core.effects import Dispatch
+from tollgate.pool.labels import Labels, share_out
 from tollgate.pool.machine_health import doubtful_machines
 from tollgate.pool.placement import Placement, Request
 from tollgate.pool.roster import Roster
-from tollgate.pool.sharing import Labels, share_out
 from tollgate.pool.stock import Stock, Worker
 
 
@@ -36,20 +36,20 @@ class Choice(NamedTuple):
     workers: list[Worker]
     # If it has to: the free workers that later builds must leave to it.
     kept: Iterable[Worker] = ()
-    # And the kind of worker that it has too few of.
+    # A build that has to wait has too few workers of this kind.
     lacking: Labels = Labels()
 
 
 def choose_workers(request: Request, roster: Roster, stock: Stock, copies: Sequence[Placement]) -> Choice:
     chosen: dict[int, Worker] = {}
-    wanted = {needs: len(shards) for needs, shards in request.groups.items()}
+    wanted = request.wanted
     pick = partial(_pick, request.dispatch, roster, copies)
     for needs, shards in request.groups.items():
         able = stock.able_to(needs)
         workers = pick(able, count := wanted.pop(needs))
         leaves_too_few = wanted and workers and not share_out(wanted, stock.after(workers).free_by_kind)
         if leaves_too_few and (shares := share_out(wanted | {needs: count}, stock.free_by_kind)):
-            parts = (pick(stock.only([rack]), shares[needs][rack.labels]) for rack in able.racks)
+            parts = (pick(stock.only([subpool]), shares[needs][subpool.labels]) for subpool in able.subpools)
             workers = list(chain.from_iterable(parts))
         if len(workers) < count:
             return Choice([], chain(chosen.values(), able.free_in(able.best_fits(1))), needs)
@@ -74,7 +74,9 @@ def _pick(
     prefer = dispatch.prefer or _machine_to_try(dispatch, roster, stock)
     sick = {machine.name for machine, _ in roster.sick()}
     # Workers with more labels are left to the shards that need those.
-    plainest = stock.only([rack for rack in stock.racks if len(rack.labels) == len(stock.racks[0].labels)])
+    plainest = stock.only(
+        [subpool for subpool in stock.subpools if len(subpool.labels) == len(stock.subpools[0].labels)]
+    )
     if plainest is not stock and not prefer and plainest.outside(barred | sick)[1] >= count:
         stock = plainest
     used = {seat.machine for copy in copies for seat in copy.seats.values()}
@@ -86,7 +88,7 @@ def _pick(
 def choose_stand_in(
     placement: Placement, shard: int, roster: Roster, copies: Sequence[Placement]
 ) -> Worker | None:
-    """A worker that can take a lost shard at once. Only the leader that started the build has its order."""
+    """A worker that can take a lost shard at once. Only the leader that started the build has its command."""
     if (request := placement.request) is None:
         return None
     first, machine = request.dispatch, placement.seats[shard].machine
@@ -106,22 +108,22 @@ def barred_machines(dispatch: Dispatch, roster: Roster, copies: Sequence[Placeme
 
 def _machine_to_try(dispatch: Dispatch, roster: Roster, stock: Stock) -> list[str]:
     """A sick machine is tried again on a hint, which decides nothing if it goes wrong."""
-    sick = roster.sick() if dispatch.is_hint and not dispatch.aside else ()
+    sick = roster.sick() if dispatch.is_hint and not dispatch.side_build else ()
     due = (machine.name for machine, sickness in sick if sickness.awaits_trial)
-    return [name for name in due if any(stock.free_in(stock.bays_of(name)))][:1]
+    return [name for name in due if any(stock.free_in(stock.buckets_of(name)))][:1]
 
 
 def _gather(count: int, stock: Stock, prefer: Sequence[str], avoid: Set[str]) -> list[Worker]:
     """Free workers on as few machines as may be. The machines in `prefer` come first, and take turns."""
-    preferred = [stock.bays_of(name) for name in prefer]
+    preferred = [stock.buckets_of(name) for name in prefer]
     in_turn = zip_longest(*map(stock.free_in, preferred))
     workers = list(islice(filter(None, chain.from_iterable(in_turn)), count))
     emptied = set(chain.from_iterable(preferred))
     while needed := count - len(workers):
-        outside = (bay for bay in stock.best_fits(needed) if bay.machine.name not in avoid)
-        bay = next(each for each in chain(outside, stock.best_fits(needed)) if each not in emptied)
-        emptied.add(bay)
-        workers += islice(stock.free_in([bay]), needed)
+        outside = (bucket for bucket in stock.best_fits(needed) if bucket.machine.name not in avoid)
+        bucket = next(each for each in chain(outside, stock.best_fits(needed)) if each not in emptied)
+        emptied.add(bucket)
+        workers += islice(stock.free_in([bucket]), needed)
     return workers
 
 

@@ -10,21 +10,26 @@ with its streak, and every single change that its builds hold.
 
 import math
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence, Set
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache
 from itertools import islice
 from statistics import fmean
+from typing import Literal
 
-from tollgate.pool.machine_status import MachineRun
+RUNS_KEPT = 32
+
+# How a build went wrong: in a named test, or by the fault that its worker reported. A job that fails and
+# names no test looks like a fault of the machine, and so does a worker that dies.
+FailureKind = Literal["test", "tree", "server", "machine"]
 
 # A surprise of s has the chance e**-s. A machine like the others has such a streak once in 160,000 builds.
 THRESHOLD = 12.0
 # A rival explanation is ruled out at odds of 1 in 3,000. That takes at least two builds that did well.
 RIVAL_THRESHOLD = 8.0
 LEAST_NORMAL_RATE = 0.02
-# Of builds whose changes have not been seen to do well anywhere.
+# This is the least rate for builds whose changes have not been seen to do well anywhere.
 LEAST_UNTRIED_RATE = 0.1
 RECENT_BUILDS = 100
 # A sudden rise shows in these before it moves the mean of all the recent ones.
@@ -33,6 +38,70 @@ LATEST_BUILDS = 10
 SEARCHED_BUILDS = 30
 # A build has outlived a failure once it has run this many times as long, and a second more.
 OUTLIVED_FACTOR = 2
+
+
+@dataclass(slots=True, eq=False)
+class MachineRun:
+    """The part of one build that ran on one machine."""
+
+    build: int
+    machine: str
+    started: float
+    shards: int
+    unfinished: int
+    # Its build has every shard of the jobs, so doing well says something of its changes.
+    whole: bool
+    ended: float | None = None
+    # Every shard of its build passed.
+    passed: bool = False
+    # This is set only on the first part of a build to go wrong.
+    failure: FailureKind | None = None
+    overdue: bool = False
+    # All of several shards were overdue. Shards straggle one by one, so that counts as two builds.
+    all_overdue: bool = False
+
+    def end(self, now: float) -> None:
+        if self.ended is None:
+            self.ended = now
+
+    def age(self, now: float) -> float:
+        return (now if self.ended is None else self.ended) - self.started
+
+
+@dataclass(slots=True)
+class Sickness:
+    """A machine that has one is avoided, or out of service, until a trial build does well there."""
+
+    why: str
+    # The build that showed it to be failing. None if it is only slow.
+    failure: MachineRun | None
+    # How long it rests before its next trial.
+    rest_seconds: float = 0.0
+    # When that rest ends. None once it has.
+    rests_until: float | None = None
+    trial: MachineRun | None = None
+    # Nothing but the machine explains its failures, so it rests out of service if the pool can spare it.
+    proven: bool = False
+    out_of_service: bool = False
+
+    @property
+    def awaits_trial(self) -> bool:
+        return self.rests_until is None and self.trial is None
+
+
+@dataclass(slots=True)
+class MachineStatus:
+    """All that is known of one machine's health.
+
+    It is kept on the roster's machine, and goes when that does.
+    """
+
+    # The oldest run comes first.
+    runs: deque[MachineRun] = field(default_factory=lambda: deque(maxlen=RUNS_KEPT))
+    failures_in_a_row: int = 0
+    # Set it through the roster, which counts the workers in service.
+    sickness: Sickness | None = None
+
 
 # Whether a run went wrong in the way that is being judged. None: it has not shown either way.
 Reading = Callable[[MachineRun], bool | None]
@@ -60,7 +129,9 @@ def failing_like(first: MachineRun, now: float) -> Reading:
 
 
 def being_slow(run: MachineRun) -> bool | None:
-    return True if run.overdue else False if run.passed else None
+    if run.overdue:
+        return True
+    return False if run.passed else None
 
 
 class Diagnosis:
@@ -112,7 +183,10 @@ class Diagnosis:
         return streak
 
     def _elsewhere(self, reading: Reading, maturity: float) -> list[MachineRun]:
-        """Newest first. A run younger than `maturity` has had time to go wrong, and none to do well."""
+        """Returns the runs on other machines, newest first.
+
+        A run younger than `maturity` has had time to go wrong, and none to do well.
+        """
         machine = self._own[-1].machine
         mature = (
             run for run in reversed(self._everywhere) if run.passed or self._now - run.started >= maturity
@@ -170,7 +244,7 @@ def _outage_explains(streak: list[MachineRun], elsewhere: list[MachineRun], read
 
 
 def _surprise_among_equals(failed_here: int, failed_elsewhere: int, did_well: int) -> float:
-    """Of so many failures in a row, if machines are alike and fail at a rate that only the others show."""
+    """The surprise of so many failures in a row, if machines are alike and fail at the rate of the others."""
     # Laplace's rule of succession, applied to one failure after another.
     failures = range(failed_elsewhere, failed_elsewhere + failed_here)
     return -sum(math.log((failed + 1) / (failed + did_well + 2)) for failed in failures)

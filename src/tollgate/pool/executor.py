@@ -10,11 +10,11 @@ from tollgate.pool.roster import MachineSummary
 
 
 class ReadyBuild(NamedTuple):
-    """Its tree and its bases are in the leader's mirror."""
+    """A build whose tree and bases are in the leader's mirror."""
 
     dispatch: Dispatch
     build: Build
-    # As in a ticket, for a job that declares `selects_tests`.
+    # These are a ticket's bases, for a job that declares `selects_tests`.
     bases: tuple[str, ...]
     every_file: bool = False
 

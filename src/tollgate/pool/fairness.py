@@ -1,8 +1,8 @@
 """One gate's part of a pool that several share. It does no I/O. See journal/several-gates.md.
 
-Every leader sees every worker, says what it wants in a `Claim`, and keeps two rules. It starts nothing
+Every leader sees every worker, says what it wants in a `PoolDemand`, and keeps two rules. It starts nothing
 once it holds its part. And it leaves room for one build of each gate whose turn comes before its own.
-Only fairness rests on them: a worker takes one order at a time, whoever sends it.
+Only fairness rests on them: a worker takes one command at a time, whoever sends it.
 """
 
 import math
@@ -13,12 +13,11 @@ from msgspec.structs import replace
 
 from tollgate.base.config import Config
 from tollgate.core.model import LabelLimit
-from tollgate.pool.labels import wanted_by_label
+from tollgate.pool.labels import Labels, share_out, wanted_by_label
 from tollgate.pool.placement import Request
 from tollgate.pool.roster import Roster
-from tollgate.pool.sharing import Labels, share_out
 from tollgate.pool.stock import Stock
-from tollgate.protocol.messages import ANY_WORKER, Claim, Need
+from tollgate.protocol.messages import ANY_WORKER, Need, PoolDemand
 
 
 def fair_part(supply: float, share: float, others: Iterable[tuple[float, float]]) -> float:
@@ -40,17 +39,17 @@ class Fairness:
         labels = frozenset(label for job in config.jobs for label in job.labels).union(
             config.job_limits.labels
         )
-        self.claim = Claim(gate=config.gate, version=(epoch, 0), share=config.repo.share, labels=labels)
+        self.demand = PoolDemand(gate=config.gate, version=(epoch, 0), share=config.repo.share, labels=labels)
         # By gate: what the store says, and that together with what the cells say.
         self._stored_drains: Mapping[str, frozenset[str]] = {}
         self._others_drains: dict[str, frozenset[str]] = {}
-        # In workers.
+        # This gate's part of the pool is counted in workers.
         self._part = 0.0
         # Those that it holds on machines that are drained or out of service, and so in nobody's part.
         self._outside = 0
         # By gate and then by cell, and the latest for each gate.
-        self._heard: dict[str, dict[str, Claim]] = {}
-        self._others: dict[str, Claim] = {}
+        self._heard: dict[str, dict[str, PoolDemand]] = {}
+        self._others: dict[str, PoolDemand] = {}
         self._need: Need | None = None
         # False while its most urgent build would not fit even an idle pool.
         self._can_place = True
@@ -65,38 +64,38 @@ class Fairness:
 
     @property
     def drained(self) -> set[str]:
-        """By the other gates."""
+        """The machines that the other gates have drained."""
         return set().union(*self._others_drains.values())
 
     def reserved_by_others(self) -> dict[str, frozenset[str]]:
-        return {gate: claim.reserved for gate, claim in self._others.items() if claim.reserved}
+        return {gate: demand.reserved for gate, demand in self._others.items() if demand.reserved}
 
     @property
     def needs_of_others(self) -> dict[str, Need]:
-        return {gate: claim.need for gate, claim in self._others.items() if claim.need}
+        return {gate: demand.need for gate, demand in self._others.items() if demand.need}
 
     @property
     def notices(self) -> Iterator[str]:
         most, live = math.ceil(self._part), self._roster.live
-        if 0 < most <= min(self.claim.wanted.get(ANY_WORKER, 0), live - self._shards) and self._has_rivals:
+        if 0 < most <= min(self.demand.wanted.get(ANY_WORKER, 0), live - self._shards) and self._has_rivals:
             yield f"this gate's share is {most:,} of the {live:,} workers, while other gates want theirs"
         for gate, drained in sorted(self._others_drains.items()):
             yield f"gate {gate} has drained {len(drained)} machine(s), such as {min(drained)}"
         for gate, machines in sorted(
-            {**self.reserved_by_others(), self.claim.gate: self.claim.reserved}.items()
+            {**self.reserved_by_others(), self.demand.gate: self.demand.reserved}.items()
         ):
             if machines:
                 yield f"gate {gate} keeps {len(machines)} machine(s) to itself, after repeated losses"
 
     @property
     def _has_rivals(self) -> bool:
-        return any(claim.wanted for claim in self._others.values())
+        return any(demand.wanted for demand in self._others.values())
 
-    def heard(self, cell: str, claim: Claim) -> None:
-        self._heard.setdefault(claim.gate, {})[cell] = claim
-        if claim != self._others.get(claim.gate):
-            self._roster.learn_labels(claim.labels | (claim.wanted.keys() - {ANY_WORKER}))
-            self._choose(claim.gate)
+    def heard(self, cell: str, demand: PoolDemand) -> None:
+        self._heard.setdefault(demand.gate, {})[cell] = demand
+        if demand != self._others.get(demand.gate):
+            self._roster.learn_labels(demand.labels | (demand.wanted.keys() - {ANY_WORKER}))
+            self._choose(demand.gate)
 
     def cut(self, cell: str) -> None:
         for gate, by_cell in self._heard.items():
@@ -109,8 +108,10 @@ class Fairness:
             self._choose(gate)
 
     def _choose(self, gate: str) -> None:
-        claims = self._heard.get(gate, {}).values()
-        latest = max(claims, key=lambda claim: (claim.version, len(claim.drained)), default=Claim(gate=gate))
+        demands = self._heard.get(gate, {}).values()
+        latest = max(
+            demands, key=lambda demand: (demand.version, len(demand.drained)), default=PoolDemand(gate=gate)
+        )
         self._others[gate] = latest
         # What a cell recalls of a past leader may be old, so it counts only if the store has nothing.
         drained = self._stored_drains.get(gate, latest.drained)
@@ -126,8 +127,8 @@ class Fairness:
         stock, parts = self._roster.stock(), []
         for label, of_a_build in self._by_label(self._shards).items():
             supply = stock.able_to(Labels({label} - {ANY_WORKER})).outside(frozenset())[0]
-            rivals = ((claim.share, claim.wanted.get(label, 0)) for claim in self._others.values())
-            parts.append(fair_part(supply, self.claim.share, rivals) * self._shards / of_a_build)
+            rivals = ((demand.share, demand.wanted.get(label, 0)) for demand in self._others.values())
+            parts.append(fair_part(supply, self.demand.share, rivals) * self._shards / of_a_build)
         self._part = round(min(parts), 6)
 
     def _by_label(self, workers: int) -> dict[str, int]:
@@ -146,7 +147,7 @@ class Fairness:
             return replace(limit, builds=min(limit.builds, self._builds), most_builds=self._builds)
         return replace(limit, builds=self._builds) if self._builds < limit.builds else by_labels
 
-    # For the scheduler.
+    # The scheduler calls these.
 
     def has_its_part(self, held: int) -> bool:
         return held - self._outside >= self._part and self._has_rivals
@@ -157,22 +158,23 @@ class Fairness:
     def left_by_others(self, stock: Stock, request: Request, held: int) -> Stock:
         """A build that its gate is not owed comes last, or it would start only to be cancelled."""
         since = self._need.since if self._need else math.inf
-        # The others go by its last claim. If two gates took the same turn, the wider build would lose.
-        told = self.claim.need if self._need else None
+        # The others go by its last demand. If two gates took the same turn, the wider build would lose.
+        told = self.demand.need if self._need else None
         is_owed = self._is_owed(request, held) and (not told or told.is_owed)
-        own_turn = (not is_owed, since, self.claim.gate)
-        for gate, claim in self._others.items():
-            if (need := claim.need) and (not need.is_owed, need.since, gate) < own_turn:
+        own_turn = (not is_owed, since, self.demand.gate)
+        for gate, demand in self._others.items():
+            if (need := demand.need) and (not need.is_owed, need.since, gate) < own_turn:
                 for labels, count in need.groups:
                     able = stock.able_to(Labels(labels))
-                    bays = (bay for bay in able.best_fits(1) if bay.machine.name not in need.avoid)
-                    stock = self._roster.stock(stock.withheld.union(islice(able.free_in(bays), count)))
+                    buckets = (
+                        bucket for bucket in able.best_fits(1) if bucket.machine.name not in need.avoid
+                    )
+                    stock = self._roster.stock(stock.withheld.union(islice(able.free_in(buckets), count)))
         return stock
 
     def waits(self, request: Request, barred: Set[str], held: int) -> None:
         """Its most urgent build is within its part, and finds no workers."""
-        groups = request.groups.items()
-        wanted = {needs: len(shards) for needs, shards in groups}
+        wanted = request.wanted
 
         def fits_outside(machines: Set[str]) -> bool:
             return share_out(wanted, self._roster.live_by_kind(machines)) is not None
@@ -180,7 +182,7 @@ class Fairness:
         unfit = {machine.name for machine, sickness in self._roster.sick() if sickness.out_of_service}
         need = Need(
             since=self._need.since if self._need else self._now,
-            groups=tuple((tuple(sorted(needs)), len(shards)) for needs, shards in groups),
+            groups=tuple((tuple(sorted(needs)), count) for needs, count in wanted.items()),
             avoid=frozenset(unfit.union(barred) if fits_outside(barred) else unfit),
             is_owed=self._is_owed(request, held),
         )
@@ -191,25 +193,25 @@ class Fairness:
         """Its next wait is behind every other gate's."""
         self._need, self._can_place = None, True
 
-    # For the pool.
+    # The pool calls these.
 
     def revise(self, now: float, held: int, workers: int, reserved: frozenset[str]) -> bool:
-        """`workers` are those that its builds hold or wait for. Returns whether `claim` has changed."""
+        """`workers` are those that its builds hold or wait for. Returns whether `demand` has changed."""
         self._divide()
         # A wrong clock must not put this gate ahead of those that already wait.
         self._now = max([now, *(each.need.since + 1e-3 for each in self._others.values() if each.need)])
         self._outside = len(self._roster.busy) - self._roster.busy_in_service if held else 0
         usable = max(math.ceil(self._part) if self._can_place else 0, held - self._outside)
         wanted = self._by_label(max(0, min(workers - self._outside, usable)))
-        return self._amend(replace(self.claim, wanted=wanted, need=self._need, reserved=reserved))
+        return self._amend(replace(self.demand, wanted=wanted, need=self._need, reserved=reserved))
 
     def drain(self, machines: Set[str]) -> bool:
-        """Returns whether `claim` has changed."""
-        return self._amend(replace(self.claim, drained=frozenset(machines)))
+        """Returns whether `demand` has changed."""
+        return self._amend(replace(self.demand, drained=frozenset(machines)))
 
-    def _amend(self, claim: Claim) -> bool:
-        if has_changed := claim != self.claim:
-            self.claim = replace(claim, version=(claim.version[0], claim.version[1] + 1))
+    def _amend(self, demand: PoolDemand) -> bool:
+        if has_changed := demand != self.demand:
+            self.demand = replace(demand, version=(demand.version[0], demand.version[1] + 1))
         return has_changed
 
     def to_give_up(self, seconds: float, held: int) -> tuple[int, set[str] | None]:
@@ -217,7 +219,7 @@ class Fairness:
 
         In a large pool builds end often enough that none has to be cancelled.
         """
-        needs = ((gate, claim.need) for gate, claim in self._others.items())
+        needs = ((gate, demand.need) for gate, demand in self._others.items())
         waits = ((gate, need.since) for gate, need in needs if need and need.is_owed)
         self._owed_seconds = {wait: self._owed_seconds.get(wait, 0) + seconds for wait in waits}
         excess = math.ceil(held - self._outside - self._part)
@@ -236,6 +238,8 @@ class Fairness:
             able = roster.stock().able_to(Labels(labels))
             if (free := able.outside(need.avoid)[1]) < count <= able.free:
                 busy = (roster.workers[name] for name in roster.busy)
-                fit = (each for each in busy if each.bay.counted_live and each.bay.rack in able.racks)
+                fit = (
+                    each for each in busy if each.bucket.counted_live and each.bucket.subpool in able.subpools
+                )
                 return count - free, {each.name for each in fit if each.machine.name not in need.avoid}
         return 0, None

@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 from tollgate.base.config import Job
-from tollgate.pool.sharing import Counts, Labels, share_out
+from tollgate.pool.labels import Counts, Labels, share_out
 from tollgate.pool.stock import Worker
 from tollgate.protocol.messages import Report
 
@@ -25,9 +25,9 @@ class Hosts:
         self._shards = Counter(Labels(job.labels) for job in jobs for _ in range(job.shards))
         self._needed_labels = Labels().union(*self._shards)
         self._workers: dict[str, dict[str, Worker]] = {}
-        # By host and worker: why a job of this gate would run alone there.
+        # This says, by host and worker, why a job of this gate would run alone there.
         self._reasons: dict[str, dict[str, str]] = {}
-        # Those whose shard has the host to itself just now.
+        # The shards of these workers have their hosts to themselves just now.
         self._holders: set[Worker] = set()
         self._alone: set[Worker] = set()
         self._most_seats = 0
@@ -51,7 +51,10 @@ class Hosts:
     def note_report(self, worker: Worker) -> None:
         """The seats already allow for this gate's own jobs, unless one has to be alone only this time."""
         report = worker.report
-        (self._alone.add if report.has_host else self._alone.discard)(worker)
+        if report.has_host:
+            self._alone.add(worker)
+        else:
+            self._alone.discard(worker)
         if report.has_host and (report.taken or host_of(report) not in self._reasons):
             self._holders.add(worker)
         else:
@@ -59,17 +62,17 @@ class Hosts:
 
     @property
     def with_a_lone_job(self) -> set[str]:
-        """Those on which a job runs alone or waits to, whether or not the seats allow for it."""
+        """The hosts on which a job runs alone or waits to, whether or not the seats allow for it."""
         return {host_of(each.report) for each in self._alone}
 
     @property
     def workers(self) -> Mapping[str, Mapping[str, Worker]]:
-        """By host and name."""
+        """The workers, by host and name."""
         return self._workers
 
     @property
     def blocked(self) -> Iterator[Worker]:
-        """Those on which a job would only wait for one that has their host to itself."""
+        """The workers on which a job would only wait for one that has their host to itself."""
         for host in {host_of(holder.report) for holder in self._holders}:
             yield from self._workers[host].values()
 

@@ -3,9 +3,9 @@
 from collections.abc import Mapping, Sequence, Set
 from typing import Protocol
 
+from tollgate.core.health.hangs import HangLimit
 from tollgate.core.model import LabelLimit, Seat, Symptom
 from tollgate.core.outcomes import ShardOutcome
-from tollgate.core.verdicts.hangs import HangLimit
 
 
 class PoolListener(Protocol):
@@ -13,7 +13,7 @@ class PoolListener(Protocol):
         """The workers in service, busy or not, and the machines that they are on."""
 
     def pool_lacks(self, shortages: Mapping[str, str]) -> None:
-        """By digest, why the jobs of a waiting build could not run even in an idle pool."""
+        """Says, by digest, why the jobs of a waiting build could not run even in an idle pool."""
 
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
         """May be repeated. False: this placement is not the build's, so stop it on those seats."""
@@ -39,10 +39,13 @@ class PoolListener(Protocol):
         """Another gate is owed so many of this one's workers. Builds should be cancelled to free them."""
 
     def hang_limit(self, shard: int) -> HangLimit:
-        """By the passes of that shard that were reported so far."""
+        """Returns the limit that follows from the passes of that shard so far."""
 
     def changes_in(self, build: int) -> Set[int] | None:
-        """Those of its changes that have not merged, or None if it is forgotten. It is seldom asked."""
+        """Returns the build's changes that have not merged, or None if it is forgotten.
+
+        It is seldom asked.
+        """
 
     async def stored(self) -> None:
         """Returns once all that was reported so far is in the store: results may then be acknowledged."""

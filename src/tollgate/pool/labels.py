@@ -1,13 +1,47 @@
-"""What the labels of the jobs allow a pool to run."""
+"""Shares workers out among shards that need different labels, and says how many builds a pool can so run."""
 
 import math
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from tollgate.base.config import Job
 from tollgate.core.model import LabelLimit
-from tollgate.pool.sharing import Counts, Labels, share_out
+
+# A worker has labels, and a shard may need its worker to have some.
+Labels = frozenset[str]
+Counts = Mapping[Labels, int]
+
+
+def share_out(wanted: Counts, supply: Counts) -> dict[Labels, Counter[Labels]] | None:
+    """Returns, for each set of needs, how many workers of each kind it gets.
+
+    None if there are too few for all. A group that finds its kinds used up has other groups move to theirs,
+    so no way to fit them is missed.
+    """
+    spare, shares = dict(supply), {needs: Counter[Labels]() for needs in wanted}
+
+    def serve(needs: Labels, most: int, tried: set[Labels]) -> int:
+        for kind in supply:
+            if kind in tried or not needs <= kind:
+                continue
+            tried.add(kind)
+            got = min(most, spare[kind])
+            spare[kind] -= got
+            for other, share in shares.items():
+                if not got and other != needs and share[kind]:
+                    got = serve(other, min(most, share[kind]), tried)
+                    share[kind] -= got
+            if got:
+                shares[needs][kind] += got
+                return got
+        return 0
+
+    for needs, count in wanted.items():
+        while missing := count - shares[needs].total():
+            if not serve(needs, missing, set()):
+                return None
+    return shares
 
 
 def wanted_by_label(jobs: Sequence[Job], workers: float) -> dict[str, int]:
@@ -47,7 +81,8 @@ def _shortage(jobs: Sequence[Job], live: Counts) -> str:
     able = {job: sum(n for kind, n in live.items() if Labels(job.labels) <= kind) for job in jobs}
 
     def wish(job: Job) -> str:
-        labels = f" with the label{'s' * (len(job.labels) > 1)} {' and '.join(job.labels)}"
+        noun = "labels" if len(job.labels) > 1 else "label"
+        labels = f" with the {noun} {' and '.join(job.labels)}"
         return f"job {job.name} needs {job.shards}{labels if job.labels else ''}"
 
     short = (f"{wish(job)}, and has {able[job]}" for job in jobs if able[job] < job.shards)

@@ -11,8 +11,17 @@ from statistics import median
 
 import structlog
 
-from tollgate.pool.diagnosis import RECENT_BUILDS, ChangesIn, Diagnosis, Finding, being_slow, failing_like
-from tollgate.pool.machine_status import FailureKind, MachineRun, Sickness
+from tollgate.pool.diagnosis import (
+    RECENT_BUILDS,
+    ChangesIn,
+    Diagnosis,
+    FailureKind,
+    Finding,
+    MachineRun,
+    Sickness,
+    being_slow,
+    failing_like,
+)
 from tollgate.pool.roster import Roster
 from tollgate.pool.stock import Machine
 
@@ -29,7 +38,7 @@ DOUBTFUL_STREAK = 3
 
 
 def doubtful_machines(roster: Roster) -> list[str]:
-    """Not shown to be sick, but no place for a retry, on which a change's verdict may rest."""
+    """The machines that are not shown to be sick, but are no place for a retry that may decide a verdict."""
     known = filter(None, map(roster.machines.get, sorted(roster.on_a_streak)))
     return [each.name for each in known if each.status.failures_in_a_row >= DOUBTFUL_STREAK and each.workers]
 
@@ -38,7 +47,7 @@ class MachineHealth:
     def __init__(self, roster: Roster, changes_in: ChangesIn, least_workers: int) -> None:
         self._roster, self._changes_in, self.least_workers = roster, changes_in, least_workers
         self._now = 0.0
-        # By build and machine, until the build ends or first goes wrong.
+        # A run is kept here, by build and machine, until its build ends or first goes wrong.
         self._running: dict[int, dict[str, MachineRun]] = {}
         self._runs: deque[MachineRun] = deque(maxlen=POOL_RUNS_KEPT)
         self._not_yet_due: deque[MachineRun] = deque()

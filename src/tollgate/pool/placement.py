@@ -7,19 +7,24 @@ from enum import Enum, auto
 from tollgate.core.effects import Dispatch
 from tollgate.core.model import Seat
 from tollgate.packs.ticket import Ticket
-from tollgate.pool.sharing import Labels
+from tollgate.pool.labels import Labels
 
 
 @dataclass(slots=True, eq=False)
 class Request:
     dispatch: Dispatch
     ticket: Ticket
-    # Its shards, by what they need of their workers. The most demanding come first.
+    # Its shards are grouped by what they need of their workers. The most demanding come first.
     groups: dict[Labels, list[int]] = field(default_factory=dict)
 
     @property
     def shards(self) -> Sequence[int]:
         return self.dispatch.only or range(self.dispatch.shards)
+
+    @property
+    def wanted(self) -> dict[Labels, int]:
+        """How many workers it needs with each set of labels."""
+        return {needs: len(shards) for needs, shards in self.groups.items()}
 
     def needs(self, shard: int) -> Labels:
         return next(needs for needs, shards in self.groups.items() if shard in shards)
@@ -38,7 +43,7 @@ class Stage(Enum):
 class Placement:
     build: int
     stage: Stage
-    # By shard.
+    # Each shard has one seat.
     seats: dict[int, Seat]
     # None if an earlier leader started it. Its tree is then unknown until one of its workers is heard.
     request: Request | None = None
@@ -48,7 +53,7 @@ class Placement:
     # Shards by number: those whose result was passed on, and those not yet seen on their worker.
     ended: set[int] = field(default_factory=set)
     unseen: set[int] = field(default_factory=set)
-    # Those that were given to another worker after the start.
+    # These shards were given to another worker after the start.
     moved: set[int] = field(default_factory=set)
     # The shards that the listener takes to be preparing.
     preparing: set[int] = field(default_factory=set)
@@ -56,20 +61,20 @@ class Placement:
     leaving: set[int] = field(default_factory=set)
     # Its own job could have told one of those workers to leave.
     may_have_given_notice: bool = False
-    # By shard and worker: the `Report.boot` of the process that it was offered to.
+    # This has the `Report.boot` of the process that was offered each shard, by shard and worker.
     ordered: dict[tuple[int, str], str] = field(default_factory=dict)
-    # By shard: how many of its symptoms were passed on.
+    # This counts, for each shard, the symptoms that were passed on.
     symptoms: dict[int, int] = field(default_factory=dict)
     # The machines on which a shard has been silent for unusually long.
     silent_on: set[str] = field(default_factory=set)
     # It is the run of a side build, so nothing is learnt from it.
-    is_aside: bool = False
+    is_side_build: bool = False
     # It is a side build that nobody waits for, so it also gives way to a try.
     is_advice: bool = False
 
     @property
     def is_hint(self) -> bool:
-        return self.is_aside or (self.request is not None and self.request.dispatch.is_hint)
+        return self.is_side_build or (self.request is not None and self.request.dispatch.is_hint)
 
     def awaits(self, shard: int) -> bool:
         """Whether news of that shard still matters."""
@@ -77,17 +82,17 @@ class Placement:
 
 
 # A placement, and the number of one of its shards.
-Assignment = tuple[Placement, int]
+PlacedShard = tuple[Placement, int]
 
 
 class Placements:
     def __init__(self) -> None:
         self.by_build: dict[int, Placement] = {}
         # The shard that each worker should hold.
-        self.by_worker: dict[str, Assignment] = {}
+        self.by_worker: dict[str, PlacedShard] = {}
         self._by_tree: dict[str, list[Placement]] = {}
         # The part of each that is for side builds, oldest first.
-        self.aside: dict[int, Placement] = {}
+        self.side_builds: dict[int, Placement] = {}
         self.workers_aside: set[str] = set()
 
     def of_tree(self, tree: str) -> Sequence[Placement]:
@@ -98,8 +103,8 @@ class Placements:
         placement.unseen = placement.seats.keys() - placement.ended
         for shard in placement.unseen:
             self.by_worker[placement.seats[shard].worker] = (placement, shard)
-        if placement.is_aside:
-            self.aside[placement.build] = placement
+        if placement.is_side_build:
+            self.side_builds[placement.build] = placement
             self.workers_aside.update(placement.seats[shard].worker for shard in placement.unseen)
 
     def move(self, placement: Placement, shard: int, seat: Seat) -> list[str]:
@@ -119,17 +124,17 @@ class Placements:
     def remove(self, placement: Placement) -> list[str]:
         """Returns the workers that it still had."""
         del self.by_build[placement.build]
-        self.aside.pop(placement.build, None)
+        self.side_builds.pop(placement.build, None)
         if placement.tree is not None:
             self._by_tree[placement.tree].remove(placement)
             if not self._by_tree[placement.tree]:
                 del self._by_tree[placement.tree]
         return self.vacate([(placement, shard) for shard in placement.seats])
 
-    def vacate(self, assignments: Sequence[Assignment]) -> list[str]:
+    def vacate(self, placed: Sequence[PlacedShard]) -> list[str]:
         """Returns the workers that still had those shards."""
         vacated = []
-        for placement, shard in assignments:
+        for placement, shard in placed:
             name = placement.seats[shard].worker
             if self.by_worker.get(name) == (placement, shard):
                 del self.by_worker[name]

@@ -19,7 +19,7 @@ from tollgate.pool.fairness import Fairness
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.roster import MachineSummary
 from tollgate.pool.scheduler import Scheduler
-from tollgate.protocol.messages import LOG_CHUNK_BYTES, Claim, Gone, Report, Synced
+from tollgate.protocol.messages import LOG_CHUNK_BYTES, Gone, PoolDemand, Report, Synced
 from tollgate.runtime.idleness import rest
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
@@ -69,7 +69,7 @@ class Pool:
 
     @property
     def connected(self) -> bool:
-        """To any cell."""
+        """Whether the leader is connected to any cell."""
         return self._cells.connected
 
     @property
@@ -142,11 +142,14 @@ class Pool:
         self._drained = machines
         self._roster.set_drained(machines | self._fairness.drained if self._fairness else machines)
         if self._fairness and self._fairness.drain(machines):
-            self._send_claim(self._fairness.claim)
+            self._send_demand(self._fairness.demand)
         self._woken.set()
 
     def set_stored_drains(self, by_gate: Mapping[str, frozenset[str]], lasts_until: float) -> None:
-        """Those of the other gates. Past that monotonic time, no build is placed until the next call."""
+        """Takes the other gates' drains from the store.
+
+        Past that monotonic time, no build is placed until the next call.
+        """
         if self._fairness:
             self._fairness.set_stored_drains(by_gate)
         self._knows_drains_until = lasts_until
@@ -182,8 +185,8 @@ class Pool:
         elif isinstance(news, Synced):
             self._unheard_cells.discard(cell)
             if self._fairness:
-                self._cells.claim(cell, self._fairness.claim)
-        elif isinstance(news, Claim):
+                self._cells.send_demand(cell, self._fairness.demand)
+        elif isinstance(news, PoolDemand):
             if self._fairness:
                 self._fairness.heard(cell, news)
                 self.set_drained(self._drained)
@@ -192,15 +195,15 @@ class Pool:
             if self._fairness:
                 self._fairness.cut(cell)
 
-    def _send_claim(self, claim: Claim) -> None:
+    def _send_demand(self, demand: PoolDemand) -> None:
         for cell in self._cell_names:
-            self._cells.claim(cell, claim)
+            self._cells.send_demand(cell, demand)
 
     def _share(self, fairness: Fairness, time_of_day: float, seconds: float) -> None:
         scheduler = self._scheduler
-        scheduler.seclusion.tick(seconds)
-        if fairness.revise(time_of_day, scheduler.held, scheduler.wanted, scheduler.seclusion.reserved):
-            self._send_claim(fairness.claim)
+        scheduler.reservations.tick(seconds)
+        if fairness.revise(time_of_day, scheduler.held, scheduler.wanted, scheduler.reservations.reserved):
+            self._send_demand(fairness.demand)
         # Until it has heard of them all, its part seems smaller than it is.
         if not self.knows_all_machines:
             return

@@ -12,34 +12,71 @@ from itertools import count
 from tollgate.base.config import Config
 from tollgate.core.model import Build, Seat
 from tollgate.core.outcomes import Failed, Lost, Passed, Ran
+from tollgate.core.side_builds.model import GAVE_WAY
 from tollgate.pool.choice import choose_stand_in
-from tollgate.pool.handover import Handover
+from tollgate.pool.commands import CommandWriter, side_start
 from tollgate.pool.interface import PoolListener
+from tollgate.pool.labels import Labels
 from tollgate.pool.machine_health import MachineHealth
-from tollgate.pool.orders import Orders
-from tollgate.pool.placement import Assignment, Placement, Placements, Request, Stage
+from tollgate.pool.placement import PlacedShard, Placement, Placements, Request, Stage
 from tollgate.pool.roster import Roster
-from tollgate.pool.sharing import Labels
-from tollgate.pool.side_orders import side_start
 from tollgate.pool.stock import Worker
 from tollgate.protocol.connection import silence_seconds
-from tollgate.protocol.messages import Held, Order, Report, Stop
+from tollgate.protocol.messages import Held, Report, Stop, WorkerCommand
 
-# As shares of the worker lease: the time to accept an offer, and to come back after hanging up.
+# A worker has these shares of its lease to accept an offer, and to come back after hanging up.
 ACCEPT_SHARE = 0.5
 RETURN_SHARE = 0.25
-# Of the notices that a job could have given: how many each tree is excused, and how many are remembered.
+# A job may itself cause its worker's notice of a shutdown. Each tree is excused so many of those, among the
+# last so many.
 EXCUSED_NOTICES, REMEMBERED_NOTICES = 2, 10_000
 
-# Takes a cell, one of its workers, and the order for that worker.
-Send = Callable[[str, str, Order], None]
+# It takes a cell, one of its workers, and the command for that worker.
+Send = Callable[[str, str, WorkerCommand], None]
+
+
+class Handover:
+    """Spares for one lease the shards that a later leader started.
+
+    After that they are stopped like any stray.
+    """
+
+    def __init__(self, epoch: int, lease_seconds: float) -> None:
+        self._epoch, self._lease = epoch, lease_seconds
+        # These workers obey a later leader, and are left alone until that time.
+        self._deferred: set[str] = set()
+        self._deferring_until: float | None = None
+
+    def spares(self, worker: str, held: Held, now: float) -> bool:
+        """Whether to leave the shard alone for now. If so, `expire` returns its worker later."""
+        if held.epoch > self._epoch:
+            # This leader has most likely been deposed, and is about to find out.
+            self._deferring_until = self._deferring_until or now + self._lease
+            if now < self._deferring_until:
+                self._deferred.add(worker)
+                return True
+        return False
+
+    def expire(self, now: float) -> list[str]:
+        """Returns the workers that are spared no longer."""
+        workers: list[str] = []
+        if self._deferring_until is not None and self._deferring_until <= now:
+            workers += sorted(self._deferred)
+            self._deferred.clear()
+        return workers
 
 
 class WorkerReconciler:
+    """Compares each worker's report with the shard that is placed on it, and sends what closes the gap.
+
+    A build is first offered to its workers. It starts once all of them hold their shards, and is lost if one
+    does not accept in time.
+    """
+
     def __init__(self, config: Config, epoch: int, listener: PoolListener, send: Send) -> None:
         self._lease = config.cluster.worker_lease_seconds
         self._listener, self._send = listener, send
-        self.orders = Orders(config, epoch, listener.hang_limit)
+        self.commands = CommandWriter(config, epoch, listener.hang_limit)
         self._side_start = partial(side_start, config, epoch)
         self.roster = Roster(config.shards, config.voting_jobs)
         self.roster.learn_labels({*config.job_limits.labels})
@@ -50,17 +87,17 @@ class WorkerReconciler:
         self._now = 0.0
         self._offers = count(1)
         self._to_compare: deque[str] = deque()
-        self._results: list[Assignment] = []
+        self._results: list[PlacedShard] = []
         self._adopted_controls: set[int] = set()
         self._excused: deque[str | None] = deque(maxlen=REMEMBERED_NOTICES)
-        # Deadlines. An absent worker's comes with whether its machine is to blame.
+        # These are deadlines. An absent worker's comes with whether its machine is to blame.
         self._unseen_until: dict[Placement, float] = {}
         self._absent_until: dict[str, tuple[float, bool]] = {}
 
-    # From the leader.
+    # The leader calls these.
 
     def follow_jobs(self, digest: str, of_main: Config) -> None:
-        self.orders.follow_jobs(digest, of_main)
+        self.commands.follow_jobs(digest, of_main)
         self.roster.follow_jobs(of_main.shards, of_main.voting_jobs)
         self._health.least_workers = max(of_main.queue.min_workers or 0, of_main.shards)
 
@@ -73,7 +110,7 @@ class WorkerReconciler:
                 ended = {result.shard for result in build.results}
                 preparing = {shard for shard, at in build.began.items() if at is None}
                 placement = Placement(build.id, Stage.STARTED, seats, ended=ended, preparing=preparing)
-                placement.is_aside, placement.is_advice = build.is_aside, build.purpose == "advice"
+                placement.is_side_build, placement.is_advice = build.is_side_build, build.purpose == "advice"
                 self._seat(placement, self._lease)
         self._settle()
 
@@ -87,10 +124,10 @@ class WorkerReconciler:
         placement = Placement(dispatch.build, Stage.OFFERED, seats, request, offer=next(self._offers))
         self.placements.set_tree(placement, dispatch.tree)
         for worker in workers:
-            worker.bay.rack.mark_used(worker.bay)
-        placement.is_aside = dispatch.aside is not None
-        placement.is_advice = dispatch.aside is not None and not dispatch.aside.is_try
-        if not placement.is_aside:
+            worker.bucket.subpool.mark_used(worker.bucket)
+        placement.is_side_build = dispatch.side_build is not None
+        placement.is_advice = dispatch.side_build is not None and not dispatch.side_build.is_try
+        if not placement.is_side_build:
             self._health.started(dispatch.build, machines, whole=not dispatch.only)
         self._seat(placement, self._lease * ACCEPT_SHARE)
         self._settle()
@@ -108,12 +145,12 @@ class WorkerReconciler:
     def has_results(self) -> bool:
         return bool(self._results)
 
-    def take_results(self) -> list[Assignment]:
+    def take_results(self) -> list[PlacedShard]:
         """The shards whose results the listener got since the last call. Acknowledge them once stored."""
         results, self._results = self._results, []
         return results
 
-    def acknowledge(self, results: Sequence[Assignment]) -> None:
+    def acknowledge(self, results: Sequence[PlacedShard]) -> None:
         self._settle(self.placements.vacate(results))
 
     def running_on(self, build: int, shard: int, worker: str) -> bool:
@@ -121,7 +158,7 @@ class WorkerReconciler:
         is_placed = placement is not None and placement.stage is not Stage.LOST
         return is_placed and self.placements.by_worker.get(worker) == (placement, shard)
 
-    # From the cells, and the clock.
+    # The cells and the clock drive these.
 
     def heard(self, cell: str, report: Report) -> None:
         if worker := self.roster.heard(cell, report):
@@ -137,7 +174,7 @@ class WorkerReconciler:
 
     def cut(self, cell: str, *, silent: bool = False) -> None:
         """A lease runs from a worker's last word, so the cell's silence counts against it."""
-        grace = self._lease - silence_seconds(self._lease) * silent
+        grace = self._lease - silence_seconds(self._lease) if silent else self._lease
         for worker in [
             each for each in self.roster.workers.values() if each.cell == cell or each.reports_elsewhere
         ]:
@@ -148,7 +185,7 @@ class WorkerReconciler:
         self._now = now = self._now + seconds
         self.roster.tick(now)
         self._health.tick(now)
-        self.orders.precautions.forget_old(now)
+        self.commands.precautions.forget_old(now)
         for name, (deadline, blame) in list(self._absent_until.items()):
             if deadline <= now:
                 self._give_up_on(absent := self.roster.workers[name], blame, blind)
@@ -178,9 +215,9 @@ class WorkerReconciler:
             wanted[0].leaving.add(wanted[1])
             wanted[0].may_have_given_notice |= worker.report.may_be_jobs_doing
         if cell and wanted and held and (held.build, held.shard) == (wanted[0].build, wanted[1]):
-            if not wanted[0].is_aside and (order := self.orders.new_limit(held)):
-                self._send(cell, name, order)
-            if held.build in self._adopted_controls and (greeting := self.orders.greeting(held)):
+            if not wanted[0].is_side_build and (command := self.commands.new_limit(held)):
+                self._send(cell, name, command)
+            if held.build in self._adopted_controls and (greeting := self.commands.greeting(held)):
                 self._send(cell, name, greeting)
             self._follow(wanted[0], held)
         elif cell:
@@ -195,24 +232,26 @@ class WorkerReconciler:
     def _missing(self, placement: Placement, shard: int, worker: Worker, cell: str) -> None:
         is_offered = placement.stage is Stage.OFFERED or shard in placement.moved
         if worker.report.taken and (is_offered or shard not in placement.unseen):
-            self._lose_shard(placement, shard, f"another gate took worker {worker.name}", died=False)
+            # A side build yields to any gate, so this is no loss of its own.
+            why = GAVE_WAY if placement.is_side_build else f"another gate took worker {worker.name}"
+            self._lose_shard(placement, shard, why, died=False)
         elif shard not in placement.unseen or (worker.report.leaving and is_offered):
             self._worker_lost(placement, shard, "came back without its shard")
         elif not is_offered:
-            # Not at once: the report may be an old one, from a cell that was paused.
+            # The build is not lost at once, since the report may be an old one from a cell that was paused.
             soon = self._now + self._lease * RETURN_SHARE
             self._unseen_until[placement] = min(self._unseen_until[placement], soon)
         elif placement.ordered.setdefault((shard, worker.name), worker.report.boot) != worker.report.boot:
             self._worker_lost(placement, shard, "started anew")
         elif placement.request and worker.report.held is None:
             worker.awaited = True
-            if placement.is_aside:
-                order = self._side_start(placement.request, shard, placement.offer)
+            if placement.is_side_build:
+                command = self._side_start(placement.request, shard, placement.offer)
             else:
-                order = self.orders.start(
+                command = self.commands.start(
                     placement.request, shard, placement.offer, is_rerun=shard in placement.moved
                 )
-            self._send(cell, worker.name, order)
+            self._send(cell, worker.name, command)
 
     def _follow(self, placement: Placement, held: Held) -> None:
         if placement.tree is None:
@@ -258,15 +297,15 @@ class WorkerReconciler:
         else:
             self._note_loss(placement, held, outcome)
         self._listener.shard_reported(placement.build, shard, seat, outcome, held.greeted_by)
-        if not placement.is_aside:
+        if not placement.is_side_build:
             self._relearn_limits(held)
 
     def _note_loss(self, placement: Placement, held: Held, lost: Lost) -> None:
         self._mark_lost(placement)
-        if placement.is_aside:
+        if placement.is_side_build:
             return
         if lost.fault == "nobody":
-            self.orders.note_lack(held, lost, self._now)
+            self.commands.note_lack(held, lost, self._now)
         else:
             self._health.failed(placement.build, placement.seats[held.shard].machine, lost.fault, lost.why)
 
@@ -283,7 +322,7 @@ class WorkerReconciler:
             )
 
     def _relearn_limits(self, ended: Held) -> None:
-        if changed := self.orders.relearn_limits(ended):
+        if changed := self.commands.relearn_limits(ended):
             self._to_compare += (
                 name for name, (_, held) in self.placements.by_worker.items() if held in changed
             )
@@ -333,7 +372,7 @@ class WorkerReconciler:
 
     def _excuse_notice(self, placement: Placement) -> bool:
         """A job that stops its own worker looks like a shutdown, so a tree has only a few such excuses."""
-        if placement.is_aside or not placement.may_have_given_notice or placement.stage is Stage.OFFERED:
+        if placement.is_side_build or not placement.may_have_given_notice or placement.stage is Stage.OFFERED:
             return True
         self._excused.append(placement.tree)
         return self._excused.count(placement.tree) <= EXCUSED_NOTICES
@@ -356,7 +395,7 @@ class WorkerReconciler:
 
     def _move(self, placement: Placement, shard: int, why: str, died: bool) -> bool:
         worker = choose_stand_in(placement, shard, self.roster, self.placements.of_tree(placement.tree or ""))
-        if worker is None or placement.request is None or placement.is_aside:
+        if worker is None or placement.request is None or placement.is_side_build:
             return False
         seat = self._seat_of(worker, placement.request.needs(shard))
         if not self._listener.move_shard(placement.build, shard, seat, why, died):
@@ -371,7 +410,8 @@ class WorkerReconciler:
     def _seat_of(self, worker: Worker, needs: Labels) -> Seat:
         machine = worker.machine.name
         is_sole = (
-            bool(worker.bay.rack.labels) and not self.roster.stock().able_to(needs).outside({machine})[0]
+            bool(worker.bucket.subpool.labels)
+            and not self.roster.stock().able_to(needs).outside({machine})[0]
         )
         return Seat(worker.name, machine, is_sole)
 

@@ -11,11 +11,10 @@ from msgspec.structs import replace
 
 from tollgate.base.config import Job
 from tollgate.core.model import LabelLimit
+from tollgate.pool.diagnosis import MachineStatus, Sickness
 from tollgate.pool.hosts import Hosts
-from tollgate.pool.labels import label_limit
-from tollgate.pool.machine_status import MachineStatus, Sickness
-from tollgate.pool.sharing import Labels
-from tollgate.pool.stock import Bay, Machine, Rack, Stock, Worker
+from tollgate.pool.labels import Labels, label_limit
+from tollgate.pool.stock import Bucket, Machine, Stock, Subpool, Worker
 from tollgate.protocol.messages import Report
 
 # A machine that keeps crashing must not come back with a clean record each time.
@@ -33,7 +32,7 @@ class MachineSummary(Struct, frozen=True, kw_only=True):
     quarantined: str | None
     # Why it is used only when no other is free.
     slow: str | None = None
-    # Those of any of its workers.
+    # These are the labels that any of its workers has.
     labels: tuple[str, ...] = ()
     # How many of its workers stay idle, since jobs run alone on their host.
     spare: int = 0
@@ -44,17 +43,19 @@ def _traits(report: Report) -> tuple[object, ...]:
 
 
 class Roster:
+    """All the workers that the leader has heard of, with the counts that the scheduler needs."""
+
     def __init__(self, shards: int, jobs: Sequence[Job] = ()) -> None:
         self.workers: dict[str, Worker] = {}
-        # With those that lost their last worker a short while ago.
+        # This includes the machines that lost their last worker a short while ago.
         self.machines: dict[str, Machine] = {}
-        # Not those that another gate has taken.
+        # A worker that another gate has taken does not count as busy.
         self.busy: set[str] = set()
-        # Those that can't seal a job.
+        # These workers can't seal a job.
         self.without_seal: set[Worker] = set()
         # By name, the machines whose last few builds may all have gone wrong. `machine_health` keeps it.
         self.on_a_streak: set[str] = set()
-        # Those in service.
+        # This counts the machines in service.
         self.live_machines = 0
         self._now = 0.0
         self._drained: set[str] = set()
@@ -63,20 +64,20 @@ class Roster:
         self._vacant_until: OrderedDict[Machine, float] = OrderedDict()
         self._shards, self._jobs = shards, jobs
         self._labels = {label for job in jobs for label in job.labels}
-        self._racks: dict[Labels, Rack] = {}
+        self._subpools: dict[Labels, Subpool] = {}
         self._hosts = Hosts(jobs)
-        # Their rack is never in service.
-        self._spare, self._spares_rack = set[Worker](), Rack(Labels(), shards)
+        # Their subpool is never in service.
+        self._spare, self._spares_subpool = set[Worker](), Subpool(Labels(), shards)
         self._seats_are_stale = False
 
     @property
     def live(self) -> int:
         """The workers of the machines in service."""
-        return sum(rack.live for rack in self._racks.values())
+        return sum(subpool.live for subpool in self._subpools.values())
 
     @property
     def free(self) -> int:
-        return sum(rack.free for rack in self._racks.values())
+        return sum(subpool.free for subpool in self._subpools.values())
 
     @property
     def busy_in_service(self) -> int:
@@ -92,8 +93,8 @@ class Roster:
     @property
     def blocked(self) -> frozenset[Worker]:
         """Free workers whose host a job has to itself."""
-        in_service = (each for each in self._hosts.blocked if each.bay.counted_free)
-        return frozenset(each for each in in_service if each.name in each.bay.free)
+        in_service = (each for each in self._hosts.blocked if each.bucket.counted_free)
+        return frozenset(each for each in in_service if each.name in each.bucket.free)
 
     @property
     def hosts(self) -> Hosts:
@@ -101,7 +102,7 @@ class Roster:
 
     @property
     def quarter(self) -> int:
-        """Of the machines that have workers, and at least one."""
+        """A quarter of the machines that have workers, and at least one."""
         return max(1, (len(self.machines) - len(self._vacant_until)) // 4)
 
     def heard(self, cell: str, report: Report) -> Worker | None:
@@ -127,8 +128,8 @@ class Roster:
     def forget(self, worker: Worker) -> None:
         machine = worker.machine
         del self.workers[worker.name], machine.workers[worker.name]
-        worker.bay.free.pop(worker.name, None)
-        worker.bay.workers -= 1
+        worker.bucket.free.pop(worker.name, None)
+        worker.bucket.workers -= 1
         self.busy.discard(worker.name)
         self._hosts.remove(worker)
         self._spare.discard(worker)
@@ -147,20 +148,20 @@ class Roster:
             self._sick.pop(machine, None)
 
     def mark(self, worker: Worker, *, busy: bool) -> None:
-        name, bay = worker.name, worker.bay
+        name, bucket = worker.name, worker.bucket
         if busy and not worker.report.taken:
             self.busy.add(name)
         else:
             self.busy.discard(name)
         if busy or worker.cell is None:
-            bay.free.pop(name, None)
+            bucket.free.pop(name, None)
         else:
-            bay.free[name] = worker
-        if bay.counted_live and len(bay.free) != bay.counted_free:
-            bay.rack.count(bay, in_service=True)
+            bucket.free[name] = worker
+        if bucket.counted_live and len(bucket.free) != bucket.counted_free:
+            bucket.subpool.count(bucket, in_service=True)
 
     def stock(self, withheld: frozenset[Worker] = frozenset()) -> Stock:
-        return Stock(list(self._racks.values()), self.machines, withheld)
+        return Stock(list(self._subpools.values()), self.machines, withheld)
 
     def learn_labels(self, labels: Set[str]) -> None:
         """Another gate's jobs ask for these, so the workers that have them are used last."""
@@ -169,14 +170,14 @@ class Roster:
         self._labels.update(labels)
         for machine in self.machines.values():
             for worker in machine.workers.values():
-                self._move_to_its_bay(worker)
+                self._move_to_its_bucket(worker)
             self._recount(machine)
 
     def follow_jobs(self, shards: int, jobs: Sequence[Job]) -> None:
         """Main's jobs are others."""
         self._shards, self._jobs, self._hosts = shards, jobs, Hosts(jobs)
-        for rack in self._racks.values():
-            rack.resize(shards)
+        for subpool in self._subpools.values():
+            subpool.resize(shards)
         for worker in self.workers.values():
             self._hosts.add(worker)
             self._hosts.note_report(worker)
@@ -198,7 +199,7 @@ class Roster:
         spare = self._hosts.spare_workers(self._live_on_other_hosts, self._is_serving, self.busy)
         changed, self._spare = spare ^ self._spare, spare
         for worker in sorted(changed, key=lambda each: each.name):
-            self._move_to_its_bay(worker)
+            self._move_to_its_bucket(worker)
             self._recount(worker.machine)
         self._seats_are_stale = False
 
@@ -213,17 +214,17 @@ class Roster:
     def _is_in_service(self, machine: Machine) -> bool:
         return machine.name not in self._drained and not machine.out_of_service
 
-    def _move_to_its_bay(self, worker: Worker) -> None:
-        rack = self._spares_rack if worker in self._spare else self._rack_for(worker.report)
-        old, worker.bay = worker.bay, self._bay_for(worker.machine, rack)
+    def _move_to_its_bucket(self, worker: Worker) -> None:
+        subpool = self._spares_subpool if worker in self._spare else self._subpool_for(worker.report)
+        old, worker.bucket = worker.bucket, self._bucket_for(worker.machine, subpool)
         old.workers -= 1
-        worker.bay.workers += 1
+        worker.bucket.workers += 1
         if old.free.pop(worker.name, None):
-            worker.bay.free[worker.name] = worker
+            worker.bucket.free[worker.name] = worker
 
     def live_by_kind(self, without: Set[str]) -> dict[Labels, int]:
         stock = self.stock()
-        return {rack.labels: stock.only([rack]).outside(without)[0] for rack in stock.racks}
+        return {subpool.labels: stock.only([subpool]).outside(without)[0] for subpool in stock.subpools}
 
     def label_limit(self, without: Set[str] = frozenset()) -> LabelLimit | None:
         limit = label_limit(self._jobs, live := self.live_by_kind(without))
@@ -242,7 +243,10 @@ class Roster:
             self._recount(machine)
 
     def sick(self) -> list[tuple[Machine, Sickness]]:
-        """Only those that have workers. One that is gone holds no other back, and troubles no operator."""
+        """The sick machines that have workers.
+
+        One that is gone holds no other back, and troubles no operator.
+        """
         return [(machine, sickness) for machine, sickness in self._sick.items() if machine.workers]
 
     def set_sickness(self, machine: Machine, sickness: Sickness) -> None:
@@ -287,29 +291,37 @@ class Roster:
         if machine is None:
             machine = self.machines[report.machine] = Machine(report.machine)
         self._vacant_until.pop(machine, None)
-        worker = Worker(report.worker, machine, self._bay_for(machine, self._rack_for(report)), report, cell)
+        worker = Worker(
+            report.worker, machine, self._bucket_for(machine, self._subpool_for(report)), report, cell
+        )
         self.workers[worker.name] = machine.workers[worker.name] = worker
-        worker.bay.workers += 1
-        self.without_seal.update([worker] if report.why_unsealed else ())
+        worker.bucket.workers += 1
+        if report.why_unsealed:
+            self.without_seal.add(worker)
         self._hosts.add(worker)
         self._hosts.note_report(worker)
         self._recount(machine)
         return worker
 
-    def _bay_for(self, machine: Machine, rack: Rack) -> Bay:
-        if rack not in machine.bays:
-            machine.bays[rack] = Bay(machine, rack)
-        return machine.bays[rack]
+    def _bucket_for(self, machine: Machine, subpool: Subpool) -> Bucket:
+        if subpool not in machine.buckets:
+            machine.buckets[subpool] = Bucket(machine, subpool)
+        return machine.buckets[subpool]
 
-    def _rack_for(self, report: Report) -> Rack:
-        if (labels := Labels(self._labels.intersection(report.labels))) not in self._racks:
-            racks = [*self._racks.values(), Rack(labels, self._shards)]
-            self._racks = {rack.labels: rack for rack in sorted(racks, key=lambda rack: len(rack.labels))}
-        return self._racks[labels]
+    def _subpool_for(self, report: Report) -> Subpool:
+        if (labels := Labels(self._labels.intersection(report.labels))) not in self._subpools:
+            subpools = [*self._subpools.values(), Subpool(labels, self._shards)]
+            self._subpools = {
+                subpool.labels: subpool
+                for subpool in sorted(subpools, key=lambda subpool: len(subpool.labels))
+            }
+        return self._subpools[labels]
 
     def _recount(self, machine: Machine) -> None:
         was_live = machine.counted_live > 0
         serving, self._seats_are_stale = self._is_in_service(machine), True
-        for rack, bay in machine.bays.items():
-            rack.count(bay, in_service=serving and rack is not self._spares_rack)
-        self.live_machines += (machine.counted_live > 0) - was_live
+        for subpool, bucket in machine.buckets.items():
+            subpool.count(bucket, in_service=serving and subpool is not self._spares_subpool)
+        is_live = machine.counted_live > 0
+        if is_live != was_live:
+            self.live_machines += 1 if is_live else -1

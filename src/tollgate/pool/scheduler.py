@@ -7,14 +7,14 @@ from tollgate.base.jobs_file import JobSet
 from tollgate.core.effects import Dispatch
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.choice import barred_machines, choose_workers, waits_for_another_machine
+from tollgate.pool.commands import side_request
 from tollgate.pool.fairness import Fairness
 from tollgate.pool.interface import PoolListener
+from tollgate.pool.labels import Labels
 from tollgate.pool.placement import Request
 from tollgate.pool.reconciler import Send, WorkerReconciler
-from tollgate.pool.seclusion import Seclusion
-from tollgate.pool.sharing import Labels
-from tollgate.pool.side_orders import side_request
-from tollgate.pool.spare import SpareWorkers
+from tollgate.pool.reservations import MachineReservations
+from tollgate.pool.side_builds import SideBuildScheduler
 from tollgate.pool.stock import Worker
 
 BUILDS_PER_CALL = 200
@@ -29,10 +29,10 @@ class Scheduler:
         self.roster = self.reconciler.roster
         self.fairness = Fairness(config, epoch, self.roster) if config.tenant else None
         rivals = self.fairness.reserved_by_others if self.fairness else dict
-        self.seclusion = Seclusion(config.gate, self.roster, self.reconciler.placements, rivals)
-        self.spare = SpareWorkers(self.reconciler)
+        self.reservations = MachineReservations(config.gate, self.roster, self.reconciler.placements, rivals)
+        self.side_builds = SideBuildScheduler(self.reconciler)
         self._queued: dict[int, Request] = {}
-        # By what their builds need.
+        # There is one line for each combination of labels that builds need.
         self._lines: dict[tuple[Labels, ...], Line] = {}
 
     @property
@@ -47,19 +47,19 @@ class Scheduler:
 
     @property
     def queued_jobs(self) -> dict[str, JobSet]:
-        """By digest, those from a jobs file that queued builds are to run."""
+        """The sets of jobs from a jobs file that queued builds are to run, by digest."""
         return {jobs.digest: jobs for each in self._queued.values() if (jobs := each.dispatch.jobs)}
 
     def dispatch(self, dispatch: Dispatch, ticket: Ticket) -> None:
-        if dispatch.aside:
-            self.spare.add(side_request(dispatch, ticket))
+        if dispatch.side_build:
+            self.side_builds.add(side_request(dispatch, ticket))
         elif dispatch.build not in self.reconciler.placements.by_build:
-            self._enqueue(self.reconciler.orders.request(dispatch, ticket))
+            self._enqueue(self.reconciler.commands.request(dispatch, ticket))
 
     def release(self, build: int) -> None:
         self._queued.pop(build, None)
-        self.spare.queued.pop(build, None)
-        self.seclusion.released(build)
+        self.side_builds.queued.pop(build, None)
+        self.reservations.released(build)
         self.reconciler.release(build)
 
     def place(self) -> bool:
@@ -72,7 +72,7 @@ class Scheduler:
         self.roster.revise_seats()
         if not self._queued:
             self._lines.clear()
-            self.seclusion.end_round()
+            self.reservations.end_round()
             if fairness:
                 fairness.ends_wait()
             self._serve_side_builds(set(), frozenset())
@@ -89,17 +89,17 @@ class Scheduler:
                 heapq.heappop(line)
                 served += 1
                 continue
-            is_secluded = fairness and queued.dispatch.may_be_deadly
-            if is_secluded and not (own_workers := self.seclusion.workers_for(queued)):
+            needs_own_machines = fairness and queued.dispatch.may_be_deadly
+            if needs_own_machines and not (own_workers := self.reservations.workers_for(queued)):
                 heapq.heappop(line)
                 passed_over.append(queued)
                 continue
-            stock = self.roster.stock(withheld | self.seclusion.off_limits if fairness else withheld)
+            stock = self.roster.stock(withheld | self.reservations.off_limits if fairness else withheld)
             if fairness and fairness.has_its_part(self.held):
                 break
-            if is_secluded:
+            if needs_own_machines:
                 heapq.heappop(line)
-                self.seclusion.placed(build, own_workers)
+                self.reservations.placed(build, own_workers)
                 withheld = withheld.difference(own_workers)
                 reconciler.offer(self._queued.pop(build), own_workers)
                 continue
@@ -124,7 +124,7 @@ class Scheduler:
                     fairness.waits(queued, barred_machines(queued.dispatch, self.roster, copies), self.held)
         if fairness and not waits:
             fairness.ends_wait()
-        self.seclusion.end_round()
+        self.reservations.end_round()
         for request in passed_over:
             self._enqueue(request)
             lacking.update(request.groups)
@@ -133,10 +133,10 @@ class Scheduler:
         return served == BUILDS_PER_CALL
 
     def _serve_side_builds(self, lacking: set[Labels], withheld: frozenset[Worker]) -> None:
-        if not self.spare.is_idle:
+        if not self.side_builds.is_idle:
             others = self.fairness.needs_of_others if self.fairness else {}
-            withheld |= self.roster.blocked | self.seclusion.off_limits
-            self.spare.serve(lacking, self._queued.values(), withheld, others)
+            withheld |= self.roster.blocked | self.reservations.off_limits
+            self.side_builds.serve(lacking, self._queued.values(), withheld, others)
 
     def _enqueue(self, request: Request) -> None:
         self._queued[request.dispatch.build] = request

@@ -1,4 +1,8 @@
-"""A WebSocket that carries batches of messages, and notices when its peer falls silent."""
+"""A link to a cell: a WebSocket that carries batches of messages, and notices when its peer falls silent.
+
+A link begins with `greet_cell`: the caller names its protocol, and the cell's first word names its own.
+Without a link, `cell_status` asks a cell whether it can serve.
+"""
 
 import asyncio
 import contextlib
@@ -11,6 +15,15 @@ import msgspec
 import structlog
 from aiohttp import web
 
+from tollgate.protocol.messages import Welcome
+from tollgate.protocol.version import (
+    PROTOCOL,
+    PROTOCOL_HEADER,
+    UNNAMED,
+    OtherProtocol,
+    protocol_in,
+    require_protocol,
+)
 from tollgate.runtime.tasks import race
 
 log = structlog.get_logger()
@@ -28,6 +41,9 @@ CLOSE_SECONDS = 0.2
 PATIENCE_TURNS = 30
 # What a peer that is down, cut off or refusing looks like.
 LINK_ERRORS = (aiohttp.ClientError, OSError, msgspec.DecodeError)
+
+# A node's /healthz sends it back. It takes several packets, as a pack does.
+PADDING = {"Tollgate-Padding": "x" * 4000}
 
 
 def silence_seconds(lease_seconds: float) -> float:
@@ -155,3 +171,75 @@ class Connection:
                     self._due.clear()
                 # An empty batch is the heartbeat.
                 await self._socket.send_bytes(msgspec.msgpack.encode(batch))
+
+
+async def greet_cell(
+    session: aiohttp.ClientSession,
+    url: str,
+    query: dict[str, str],
+    token: dict[str, str],
+    *,
+    cell: str,
+    own: str,
+) -> tuple[aiohttp.ClientWebSocketResponse, Welcome]:
+    """Raises `OtherProtocol`, in which `cell` and `own` name the two sides, or one of `LINK_ERRORS`."""
+    try:
+        socket = await session.ws_connect(
+            url, params=query, headers=token | PROTOCOL_HEADER, max_msg_size=MAX_BATCH_BYTES
+        )
+    except aiohttp.WSServerHandshakeError as error:
+        if error.status == OtherProtocol.status:
+            require_protocol(cell, protocol_in(error.headers or {}), own)
+        raise
+    try:
+        welcome = _read(await socket.receive())
+        require_protocol(cell, welcome.protocol, own)
+    except BaseException:
+        await hang_up(socket)
+        raise
+    return socket, welcome
+
+
+def _read(frame: aiohttp.WSMessage) -> Welcome:
+    if frame.type == aiohttp.WSMsgType.TEXT:
+        raise OtherProtocol(frame.data)
+    if frame.type != aiohttp.WSMsgType.BINARY:
+        raise ConnectionError("the cell hung up")
+    try:
+        return msgspec.msgpack.decode(frame.data, type=Welcome)
+    except msgspec.ValidationError:
+        return Welcome(lease_seconds=0, protocol=UNNAMED)
+
+
+class CellStatus(msgspec.Struct, omit_defaults=True):
+    name: str
+    # Whether a leader is connected, and the epoch of the last one that was.
+    led: bool
+    epoch: int
+    workers: int
+    # Why it can't pass trees on to its workers. The answer is then a 503.
+    error: str | None = None
+    # While it can't connect to the leader: the addresses of all the coordinators that it can't connect to.
+    out_of_reach: tuple[str, ...] = ()
+    # The fields above concern the gate that was asked about. This is whether it can serve any other.
+    serves_others: bool = False
+    protocol: int = UNNAMED
+
+    @property
+    def can_serve(self) -> bool:
+        return self.protocol == PROTOCOL and ((self.led and not self.error) or self.serves_others)
+
+
+def padding_for(request: web.Request) -> dict[str, str]:
+    return {name: text for name, text in PADDING.items() if name in request.headers}
+
+
+async def cell_status(session: aiohttp.ClientSession, url: str, seconds: float) -> CellStatus | None:
+    """None if it does not answer."""
+    try:
+        async with session.get(
+            f"{url}/healthz", headers=PADDING | PROTOCOL_HEADER, timeout=aiohttp.ClientTimeout(seconds)
+        ) as response:
+            return msgspec.json.decode(await response.read(), type=CellStatus)
+    except LINK_ERRORS:
+        return None

@@ -1,12 +1,12 @@
 """What the leader, cells and workers say to each other.
 
-A worker only ever reports its whole state, and the leader answers with whatever order brings that state
+A worker only ever reports its whole state, and the leader answers with whatever command brings that state
 closer to what it wants. So a message may be lost or repeated: the next report puts things right.
 
     machine ──Report, Gone──> cell ──Report, Gone, Synced, Refused──> leader
     machine <──Forward, NameTaken, Ailing── cell <──Forward── leader
 
-Leaders of gates that share the cells also send each other a `Claim` through them.
+Leaders of gates that share the cells also send each other a `PoolDemand` through them.
 
 All of them speak one protocol, which `version.py` names.
 """
@@ -14,11 +14,10 @@ All of them speak one protocol, which `version.py` names.
 from msgspec import Raw, Struct
 
 from tollgate.base.config import Job, Name
-from tollgate.base.confinement import Confinement
 from tollgate.base.gates import DEFAULT_GATE, Tenant
+from tollgate.core.health.hangs import HangLimit
 from tollgate.core.model import Focus, Symptom
 from tollgate.core.outcomes import ShardOutcome
-from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
 
 MACHINE_PATH = "/v1/machine"
@@ -35,6 +34,19 @@ PREPARING_SECONDS = 1.0
 ANY_WORKER = ""
 # The precaution for a job that failed while its machine was short of disk or memory: it runs alone.
 ALL_THE_ROOM = "room"
+
+
+class Confinement(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What a try may have of the machine that it runs on. Nobody has reviewed its code."""
+
+    # The secret variables, listed paths and ports of the machine that the operator has named for tries.
+    secrets: tuple[str, ...] = ()
+    show: tuple[str, ...] = ()
+    ports: tuple[int, ...] = ()
+    # The variables that any job lists as secret.
+    listed: tuple[str, ...] = ()
+    # The job's command is in the repository, so nothing that it spells out is secret from an author.
+    is_command_public: bool = False
 
 
 class Message(Struct, frozen=True, kw_only=True, omit_defaults=True, tag=True, gc=False):
@@ -55,12 +67,12 @@ class Held(Message, frozen=True, kw_only=True):
     shard: int
     tree: str
     job_digest: str
-    # Of the leader that ordered it.
+    # This is the epoch of the leader that started it.
     epoch: int
     # Which of that leader's offers it is part of.
     offer: int = 0
     limit: HangLimit | None = None
-    # Of the last `Greet` that came before its job's end.
+    # This is the epoch of the last `Greet` that came before its job's end.
     greeted_by: int = 0
     # It has waited over `PREPARING_SECONDS` for its checkout or its turn, and its job has yet to begin.
     preparing: bool = False
@@ -76,6 +88,8 @@ class Held(Message, frozen=True, kw_only=True):
 
 
 class Report(Message, frozen=True, kw_only=True):
+    """A worker's whole state. It is sent at every change, and in answer to a command to start."""
+
     worker: Name
     machine: Name
     # New with each start of the process. `serial` orders the reports of one boot, across cells.
@@ -114,6 +128,11 @@ class Refused(Message, frozen=True, kw_only=True):
 
 
 class Start(Message, frozen=True, kw_only=True):
+    """Tells a free worker to run one shard.
+
+    It carries all that the worker needs, which has no configuration.
+    """
+
     held: Held
     attempt: int
     job: Job
@@ -165,20 +184,23 @@ class Limit(Message, frozen=True, kw_only=True):
 
 
 class Greet(Message, frozen=True, kw_only=True):
-    """From a new leader to a running control. Its result then shows, with no clock, that it ended later."""
+    """A new leader sends this to a running control.
+
+    Its result then shows, with no clock, that it ended later.
+    """
 
     build: int
     epoch: int
     gate: str = DEFAULT_GATE
 
 
-Order = Start | StartTry | Stop | Limit | Greet
+WorkerCommand = Start | StartTry | Stop | Limit | Greet
 
 
 class Need(Message, frozen=True, kw_only=True):
     """A gate's most urgent build, which is within its share and has found no workers."""
 
-    # Only puts the gates' needs in order.
+    # This time only puts the gates' needs in order.
     since: float
     # Labels, and how many workers must have them.
     groups: tuple[tuple[tuple[str, ...], int], ...]
@@ -188,20 +210,20 @@ class Need(Message, frozen=True, kw_only=True):
     is_owed: bool = False
 
 
-class Claim(Message, frozen=True, kw_only=True):
+class PoolDemand(Message, frozen=True, kw_only=True):
     """All that a gate asks of a shared pool. A cell sends an empty one for a leader that has gone."""
 
     gate: str
-    # Its leader's epoch, and a serial.
+    # The version is its leader's epoch, and a serial number.
     version: tuple[int, int] = (0, 0)
     share: float = 1.0
-    # By label: the workers that its builds hold or wait for.
+    # This counts, by label, the workers that its builds hold or wait for.
     wanted: dict[str, int] = {}
     need: Need | None = None
     drained: frozenset[str] = frozenset()
-    # Those that its jobs ask for, even while it wants no worker.
+    # Its jobs ask for these labels, even while it wants no worker.
     labels: frozenset[str] = frozenset()
-    # Machines on which other gates must start nothing. See `pool/seclusion.py`.
+    # Machines on which other gates must start nothing. See `pool/reservations.py`.
     reserved: frozenset[str] = frozenset()
 
 
@@ -217,5 +239,5 @@ class NameTaken(Message, frozen=True, kw_only=True):
 
 class Forward(Message, frozen=True, kw_only=True):
     worker: str
-    # An encoded order, which the cell has no need to read.
-    order: Raw
+    # An encoded command, which the cell has no need to read.
+    command: Raw

@@ -39,7 +39,10 @@ def close_folder(folder: Path, job_user: str | None = None, *, is_workers: bool 
 
 
 def make_folder(folder: Path) -> None:
-    """With its parents. Someone may have deleted the node's own folder, which must come back closed."""
+    """Makes the folder with its parents.
+
+    Someone may have deleted the node's own folder, which must come back closed.
+    """
     if folder.is_dir():
         return
     upwards = [real := folder.resolve(), *real.parents]

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 from urllib.parse import unquote
 
-from tollgate.base.redaction import redact
+from tollgate.base.errors import redact
 
 # A token may stand alone, in the user's place.
 _HTTP_URL = re.compile(r"(https?://)(?:([^/:]*)(?::([^/]*))?@)?([^/]*)(.*)")
@@ -32,7 +32,7 @@ class SignIn(NamedTuple):
 
     @property
     def environment(self) -> dict[str, str]:
-        """For a command that has no other settings but those in this process's environment."""
+        """The variables for a command that has no other settings but those in this process's environment."""
         given = os.environ.get("GIT_CONFIG_COUNT") or "0"
         return as_variables(self.settings, int(given)) | self.variables | {"TOLLGATE_ACCOUNT_SETTINGS": given}
 

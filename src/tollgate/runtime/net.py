@@ -7,7 +7,7 @@ import select
 import socket
 import ssl
 import urllib.request
-from collections import defaultdict
+from collections import OrderedDict, defaultdict
 from collections.abc import AsyncIterator
 
 import aiohttp
@@ -21,7 +21,6 @@ from yarl import URL
 from tollgate.base.config import Security
 from tollgate.base.errors import ClassFull, Overloaded, TollgateError
 from tollgate.base.gates import DEFAULT_GATE
-from tollgate.runtime.unsent import limit_unsent_replies
 
 # A request's head must arrive within this time, which also bounds an idle connection. It is longer than
 # aiohttp's clients keep one. Its body must then grow by LEAST_BODY_BYTES in each such period.
@@ -35,8 +34,12 @@ CONNECT_SECONDS = 3.0
 # A busy peer's kernel takes a connection at once, but the handshake waits for the peer itself. To give that
 # up and begin again would only add to its work.
 HANDSHAKE_SECONDS = 30.0
-# Under way with one peer.
+# So many handshakes may be under way with one peer.
 MOST_HANDSHAKES = 32
+
+# A larger reply goes out in pieces. TLS would take it whole, and hide that it has not left.
+PIECE_BYTES = 64 * 2**10
+MOST_UNSENT_BYTES = 128 * 2**20
 
 
 def is_loopback(host: str) -> bool:
@@ -111,7 +114,7 @@ async def serve(
 
 @contextlib.asynccontextmanager
 async def serve_locally(app: web.Application, socket_file: str) -> AsyncIterator[None]:
-    """For a server behind another, which guards it against slow requests."""
+    """Serves on a Unix socket, behind another server that guards it against slow requests."""
     limit_unsent_replies(app)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=1, max_field_size=MOST_HEADER_BYTES)
     await runner.setup()
@@ -182,14 +185,17 @@ def client_session(tls_ca: str | None = None) -> aiohttp.ClientSession:
 
 
 def proxy_for(url: URL) -> str | None:
-    """From the environment. aiohttp's `trust_env` would also send the account's `.netrc` to any host."""
+    """Returns the proxy that the environment names.
+
+    aiohttp's `trust_env` would also send the account's `.netrc` to any host.
+    """
     return (
         None if urllib.request.proxy_bypass(url.host or "") else urllib.request.getproxies().get(url.scheme)
     )
 
 
 def gate_in(request: web.Request) -> str:
-    """For a handler that is routed both with `GATE_ROUTE` and without."""
+    """The gate that a request names, for a handler that is routed both with `GATE_ROUTE` and without."""
     return request.match_info.get("gate", DEFAULT_GATE)
 
 
@@ -214,3 +220,61 @@ async def json_errors(request: web.Request, handler: Handler) -> web.StreamRespo
         return json_response({"error": f"bad request: {error}"}, 400)
     except web.HTTPClientError as error:
         return json_response({"error": error.text}, error.status)
+
+
+def limit_unsent_replies(app: web.Application) -> None:
+    """Bounds what a server holds for callers that are slow to take their replies, or never do."""
+    unsent = _Unsent()
+
+    @web.middleware
+    async def send(request: web.Request, handler: Handler) -> web.StreamResponse:
+        response = await handler(request)
+        body = response.body if isinstance(response, web.Response) else None
+        if not isinstance(body, bytes) or len(body) <= PIECE_BYTES or request.method == "HEAD":
+            return response
+        stream = web.StreamResponse(status=response.status, headers=response.headers)
+        stream.content_length = len(body)
+        with contextlib.suppress(ConnectionError):
+            await unsent.send(request, stream, body)
+        return stream
+
+    app.middlewares.insert(0, send)
+
+
+class _Unsent:
+    """When it is full, the reply that has stood still longest is dropped, to bar no new caller."""
+
+    def __init__(self) -> None:
+        # Replies go by the id of their body, since many callers may share one. The last to have moved comes
+        # last.
+        self._replies = OrderedDict[int, tuple[int, set[asyncio.Transport]]]()
+        self._bytes = 0
+
+    async def send(self, request: web.Request, stream: web.StreamResponse, body: bytes) -> None:
+        if not (transport := request.transport):
+            return
+        key = id(body)
+        if key not in self._replies:
+            self._make_room(len(body))
+            self._replies[key] = len(body), set()
+            self._bytes += len(body)
+        _, callers = self._replies[key]
+        callers.add(transport)
+        try:
+            await stream.prepare(request)
+            for start in range(0, len(body), PIECE_BYTES):
+                await stream.write(body[start : start + PIECE_BYTES])
+                if transport not in callers:
+                    return
+                self._replies.move_to_end(key)
+        finally:
+            if callers == {transport}:
+                self._bytes -= self._replies.pop(key)[0]
+            callers.discard(transport)
+
+    def _make_room(self, needed: int) -> None:
+        while self._replies and self._bytes + needed > MOST_UNSENT_BYTES:
+            _, (size, callers) = self._replies.popitem(last=False)
+            self._bytes -= size
+            while callers:
+                callers.pop().abort()

@@ -58,7 +58,7 @@ def declare_private(paths: Iterable[Path]) -> None:
 
 
 def declare_role(folder: Path, config_file: Path, config: Config) -> None:
-    """For a node that keeps its data in `folder`."""
+    """Hides the files of a node that keeps its data in `folder`."""
     paths, tokens_dir = gate_paths(config_file, config), Path(config.security.tokens_dir)
     declare_private([folder, *paths])
     remember_private(tokens_dir, tokens_dir, paths)
@@ -76,7 +76,7 @@ def remember_private(tokens_dir: Path, key: Path, paths: Iterable[Path]) -> None
 
 
 def token_folders() -> set[Path]:
-    """Of the account's gates, running or stopped."""
+    """The token folders of the account's gates, running or stopped."""
     return {paths[0] for paths in _remembered()}
 
 
@@ -116,8 +116,8 @@ def private_paths() -> set[Path]:
     return found
 
 
-def private_folder(purpose: str = "private") -> Path:
-    folder = Path(tempfile.gettempdir()).resolve() / f"tollgate-{purpose}-{os.getuid()}"
+def private_folder() -> Path:
+    folder = Path(tempfile.gettempdir()).resolve() / f"tollgate-private-{os.getuid()}"
     folder.mkdir(mode=0o700, exist_ok=True)
     if folder.lstat().st_uid != os.getuid():
         raise TollgateError(f"{folder} belongs to another account: remove it, or set TMPDIR")

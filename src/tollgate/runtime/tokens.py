@@ -17,7 +17,7 @@ from tollgate.base.errors import TollgateError, Unavailable
 Right = Literal["viewer", "approver", "admin", "worker", "cluster", "ci"]
 # The file whose first line signs what webhooks post.
 WEBHOOK_SECRET = "webhook-secret"
-# In a user's folder of settings, for what `tollgate login` saves.
+# `tollgate login` saves its sessions here, in a user's folder of settings.
 SESSIONS_FOLDER = "tollgate-sessions"
 # A file may be unreadable for so long, while a tool replaces it and sets its owner.
 UNREADABLE_SECONDS = 60.0
@@ -29,11 +29,12 @@ class Caller(NamedTuple):
 
     name: str
     right: Right
-    # For a person who signed in: the names that only they can have, in lower case. A token has none.
+    # A person who signed in is known by these names, which only they can have, in lower case. A token has
+    # none.
     known_as: frozenset[str] = frozenset()
     # The request came by HTTP without `Tollgate-Seen`, so it may be of any age.
     is_undated: bool = False
-    # For a person who signed in: those of their groups that the configuration names.
+    # A person who signed in has these of the groups that the configuration names.
     groups: frozenset[str] = frozenset()
 
 

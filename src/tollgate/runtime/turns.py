@@ -22,7 +22,7 @@ _urgent_until = ContextVar("urgent_until", default=-math.inf)
 
 @contextlib.contextmanager
 def urgently() -> Iterator[None]:
-    """For work that a build waits for. It stands in no line and has longer turns, unless it proves long."""
+    """Marks work that a build waits for. It stands in no line and has longer turns, unless it proves long."""
     earlier = _urgent_until.set(time.monotonic() + URGENT_SECONDS)
     try:
         yield
@@ -66,7 +66,7 @@ class Turns:
         if time.monotonic() <= self._ends_at:
             return False
         async with self._background if in_background else contextlib.nullcontext():
-            for _ in range(1 + in_background):
+            for _ in range(2 if in_background else 1):
                 async with line:
                     await _let_short_work_run()
         self._ends_at = line.turn_ends_at = time.monotonic() + TURN_SECONDS

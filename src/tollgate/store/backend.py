@@ -1,11 +1,16 @@
 """The little that SQLite and etcd each have to provide: sorted rows, and one conditional write."""
 
+import contextlib
+import math
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
 from functools import partial
 from typing import Protocol
 
 import msgspec
+from msgspec.structs import replace
 
+from tollgate.base.gates import DEFAULT_GATE
 from tollgate.store.layout import LOG_END, log_key
 
 Row = tuple[bytes, bytes]
@@ -25,6 +30,9 @@ PAGE_BYTES = 2**20
 FIRST_ROWS, LEAST_ROWS = 4, 2
 # Where each part of a dump ends, and the most rows of its pages.
 DUMP_PARTS = ((log_key(0), 2000), (LOG_END, 200), (EVERY_KEY[1], 4))
+
+# A leader's lease is renewed behind each of its writes, so they grow only while they take less than this.
+QUICK_WRITE_SECONDS = 0.5
 
 
 class Write(msgspec.Struct, frozen=True, kw_only=True):
@@ -116,3 +124,68 @@ def _common_prefix(first: bytes, last: bytes) -> bytes:
     while not last.startswith(first):
         first = first[:-1]
     return first
+
+
+def prefix_of(gate: str) -> bytes:
+    """Those of the other gates lie past every key of the default one, whose backups so never meet them."""
+    return b"" if gate == DEFAULT_GATE else EVERY_KEY[1] + gate.encode() + b"/"
+
+
+def rows_of(gate: str, backend: Backend) -> Backend:
+    return Prefixed(backend, prefix) if (prefix := prefix_of(gate)) else backend
+
+
+def whole_of(backend: Backend) -> Backend:
+    return backend.whole if isinstance(backend, Prefixed) else backend
+
+
+class Prefixed:
+    """One gate's rows, in a store that several share."""
+
+    def __init__(self, backend: Backend, prefix: bytes) -> None:
+        self.whole, self._prefix = backend, prefix
+
+    async def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
+        return await self.whole.get([self._prefix + key for key in keys])
+
+    async def scan(
+        self, start: bytes, end: bytes, limit: int, values: bool = True, *, is_bulk: bool = False
+    ) -> list[Row]:
+        own = self._prefix
+        return self._bare(await self.whole.scan(own + start, own + end, limit, values, is_bulk=is_bulk))
+
+    async def commit(self, write: Write) -> bool:
+        own = self._prefix
+        return await self.whole.commit(
+            replace(
+                write,
+                expect=[(own + key, value) for key, value in write.expect],
+                put=[(own + key, value) for key, value in write.put],
+                delete=[(own + start, own + end) for start, end in write.delete],
+            )
+        )
+
+    async def dump(self, prefix: bytes = b"") -> AsyncIterator[list[Row]]:
+        async for page in self.whole.dump(self._prefix + prefix):
+            yield self._bare(page)
+
+    async def close(self) -> None:
+        await self.whole.close()
+
+    def _bare(self, rows: list[Row]) -> list[Row]:
+        return [(key.removeprefix(self._prefix), value) for key, value in rows]
+
+
+class Stride:
+    """How much of a transfer to move at once. It starts small, so a link that keeps breaking carries some."""
+
+    def __init__(self, least: int, most: int, *, writes: bool = False) -> None:
+        self._least, self._most, self._size = least, most, least
+        self._quick_seconds = QUICK_WRITE_SECONDS if writes else math.inf
+
+    @contextlib.contextmanager
+    def piece(self) -> Iterator[int]:
+        size, self._size, began = self._size, self._least, time.monotonic()
+        yield size
+        if time.monotonic() - began < self._quick_seconds:
+            self._size = min(2 * size, self._most)

@@ -194,7 +194,7 @@ async def _additions(contents: Contents, progress: Progress) -> AsyncIterator[Wr
 
 
 async def _write_all(backend: Backend, marker: bytes, writes: AsyncIterator[Write]) -> None:
-    """In any order. Several at once share etcd's syncs, but on a slow link they would only share its time."""
+    """They go in any order. Several at once share etcd's syncs, but on a slow link only its time."""
     at_once, under_way = 1, set[asyncio.Task[None]]()
 
     async def commit(write: Write) -> None:

@@ -21,7 +21,7 @@ from tollgate.store.interface import StoreUnavailable
 
 Q = TypeVar("Q")
 
-# From one batch to the next. A request that comes after a longer gap goes at once.
+# Batches begin this far apart. A request that comes after a longer gap goes at once.
 GAP_SECONDS = 0.15
 # A read takes two calls to etcd.
 ANSWER_SECONDS = 2 * (CALL_SECONDS + EXTRA_SECONDS)

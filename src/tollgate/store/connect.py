@@ -3,12 +3,11 @@
 from pathlib import Path
 
 from tollgate.base.config import Config
-from tollgate.store.backend import Backend
+from tollgate.store.backend import Backend, rows_of, whole_of
 from tollgate.store.batching import Batched
 from tollgate.store.etcd import EtcdBackend, Members
 from tollgate.store.fenced import FencedStore
 from tollgate.store.interface import ReadMoved, Store, StoreUnavailable
-from tollgate.store.prefixed import rows_of, whole_of
 from tollgate.store.sqlite import SqliteBackend
 
 

@@ -173,7 +173,7 @@ class EtcdBackend:
         def body(revision: int) -> object:
             return {"success": [{"request_range": {"key": key, "revision": revision}} for key in keys]}
 
-        is_small |= len(keys) <= FEW_ROWS
+        is_small = is_small or len(keys) <= FEW_ROWS
         return await self._read("/v3/kv/txn", body, TxnReply, _values, is_small=is_small)
 
     async def scan(
@@ -192,7 +192,7 @@ class EtcdBackend:
         return reply.succeeded
 
     async def commit_each(self, writes: Sequence[Write]) -> list[bool]:
-        """For small writes to different keys. Each is made or refused by itself."""
+        """Takes small writes to different keys. Each is made or refused by itself."""
         body = {"success": [{"request_txn": _transaction(write)} for write in writes]}
         return [
             step.response_txn.succeeded for step in (await self.call("/v3/kv/txn", body, TxnReply)).responses
@@ -269,7 +269,7 @@ class EtcdBackend:
         hedge_seconds, turns = HEDGE_SECONDS * seconds / CALL_SECONDS, itertools.cycle(names)
         asked: dict[asyncio.Task[Answer], str] = {}
         answering, began = set[str](), time.monotonic()
-        deadline = began + seconds + self._was_slow * EXTRA_SECONDS
+        deadline = began + seconds + (EXTRA_SECONDS if self._was_slow else 0)
         try:
             while (left := deadline - time.monotonic()) > 0 or asked:
                 if left > 0 and (name := next(turns)) not in answering:

@@ -22,18 +22,21 @@ from tollgate.store.backend import (
     PIECE_BYTES,
     Backend,
     Row,
+    Stride,
     Write,
     batches,
     just_after,
     pages,
+    prefix_of,
     spans_to_delete,
+    whole_of,
 )
 from tollgate.store.interface import (
     MOVABLE,
     MOVED_KEY,
     Deposed,
+    LeaseReading,
     ReadMoved,
-    Sight,
     StoreReplaced,
     StoreUnavailable,
     StoreUnreadable,
@@ -51,15 +54,13 @@ from tollgate.store.layout import (
     decode,
     encode,
 )
-from tollgate.store.prefixed import prefix_of, whole_of
-from tollgate.store.stride import Stride
 
 ATTEMPTS = 5
-# Of a session that was ended. Another coordinator's clock may be behind.
+# An ended session is listed this long past its expiry, since another coordinator's clock may be behind.
 EXPIRED_KEPT_SECONDS = 24 * 3600
-# Of a snapshot, in one request.
+# One request carries so many chunks of a snapshot.
 MOST_CHUNKS = BATCH_BYTES // PIECE_BYTES
-# The most rows of a reader's scan. Were each a full append, they would hold 16 MiB.
+# A reader's scan takes at most so many rows. Were each a full append, they would hold 16 MiB.
 BROWSED_ROWS = 32
 # A page of small rows takes many scans, so from a distant store it is cut short.
 BROWSE_SECONDS = 2.0
@@ -84,13 +85,13 @@ class FencedStore:
         self._lease_seconds = lease_seconds
         self._identity: bytes | None = None
         self._lease_seen: tuple[bytes | None, float] = (None, 0.0)
-        # The live term at the last whole look, if that found no new record, and when it was.
+        # These are the live term at the last whole look, if that found no new record, and that look's time.
         self._term_seen: tuple[Term | None, float] = (None, 0.0)
         self._serial: bytes | None = None
         self._in_order = asyncio.Lock()
         self._saving, self._loading = asyncio.Lock(), asyncio.Lock()
-        # So that a transfer that broke off goes on from there: for the last save, how many of its chunks
-        # are written, and for the last load, the chunks that were read.
+        # These let a transfer that broke off go on. They say how many chunks the last save has written, and
+        # which the last load has read.
         self._written: tuple[tuple[Term, layout.Snapshot] | None, int] = (None, 0)
         self._fetched: tuple[layout.Snapshot | None, list[bytes]] = (None, [])
         self._drains: tuple[bytes | None, dict[str, frozenset[str] | None]] = (None, {})
@@ -118,10 +119,10 @@ class FencedStore:
         lease, head = await self._routine.get([LEASE, HEAD])
         return term if self._is_live(lease, asked_at) and head == self._head_seen else None
 
-    def last_seen(self) -> Sight:
+    def last_seen(self) -> LeaseReading:
         lease, since = self._lease_seen
         seconds = decode(lease, type=layout.Lease).seconds if lease else 0
-        return Sight(decode(self._head_seen) if self._head_seen else 0, since + seconds)
+        return LeaseReading(decode(self._head_seen) if self._head_seen else 0, since + seconds)
 
     async def campaign(self, name: str, url: str, above_epoch: int = 0) -> Term | None:
         rows, live = await self._observe(self._backend)
@@ -131,7 +132,7 @@ class FencedStore:
         term = Term(max(last.epoch if last else 0, above_epoch) + 1, name, url)
         lease = self._new_lease()
         identity = rows[IDENTITY] or encode(layout.Identity(layout.VERSION, layout.nonce()))
-        write = Write(expect=list(rows.items()), put=[_fence(term), (LEASE, lease), (IDENTITY, identity)])
+        write = Write(expect=list(rows.items()), put=[_term_row(term), (LEASE, lease), (IDENTITY, identity)])
         if await self._backend.commit(write) or await self._backend.get([LEASE]) == [lease]:
             self._identity = identity
             return term
@@ -348,6 +349,7 @@ class FencedStore:
         return rows, self._is_live(rows[LEASE], asked_at)
 
     def _is_live(self, lease: bytes | None, asked_at: float) -> bool:
+        """Each renewal writes a new value, so a lease ends by this process's clock once it stops changing."""
         if lease is None:
             return False
         if lease != self._lease_seen[0]:
@@ -369,7 +371,7 @@ class FencedStore:
     async def _commit(self, term: Term, write: Write, backend: Backend | None = None) -> bool:
         # A restored store may come to use an epoch again, but never an identity.
         same_store = [(IDENTITY, self._identity)] if self._identity else []
-        expect = [_fence(term), *same_store, *write.expect]
+        expect = [_term_row(term), *same_store, *write.expect]
         return await (backend or self._backend).commit(replace(write, expect=expect))
 
     async def _write(self, term: Term, write: Write, backend: Backend | None = None) -> None:
@@ -379,7 +381,7 @@ class FencedStore:
 
     async def _get_as_leader(self, term: Term, key: bytes) -> bytes | None:
         identity, current, value = await self._backend.get([IDENTITY, TERM, key])
-        if (TERM, current) != _fence(term) or self._identity not in (None, identity):
+        if (TERM, current) != _term_row(term) or self._identity not in (None, identity):
             raise _deposed(term)
         return value
 
@@ -438,7 +440,8 @@ def _records_in(rows: Sequence[Row], after: int) -> list[tuple[int, bytes]]:
     return [item for item in records if item[0] > after]
 
 
-def _fence(term: Term) -> Row:
+def _term_row(term: Term) -> Row:
+    """The row that each of a leader's writes expects. It does for the store what the fence does for git."""
     return TERM, encode(layout.TermRow(term))
 
 

@@ -32,7 +32,7 @@ class Term(msgspec.Struct, frozen=True):
     url: str
 
 
-class Sight(NamedTuple):
+class LeaseReading(NamedTuple):
     """What the last look for a leader showed."""
 
     last_index: int
@@ -46,7 +46,7 @@ class Store(Protocol):
     async def leader(self) -> Term | None:
         """The term whose lease is live."""
 
-    def last_seen(self) -> Sight: ...
+    def last_seen(self) -> LeaseReading: ...
 
     async def campaign(self, name: str, url: str, above_epoch: int = 0) -> Term | None:
         """Begins a term, unless a lease is live. Its epoch is above all earlier ones and `above_epoch`."""
@@ -80,7 +80,7 @@ class Store(Protocol):
         """The archive rows that have not moved out, in pages, each as of its own moment."""
 
     async def drop(self, term: Term, rows: Mapping[str, bytes]) -> None:
-        """For rows that have moved out. Any that has another value by now stays, and so may others."""
+        """Deletes rows that have moved out. Any that has another value by now stays, and so may others."""
 
     async def has_rows(self, start: str, end: str) -> bool:
         """Whether any archive row may have `start <= key < end`. Its cost grows with their number."""
@@ -89,13 +89,13 @@ class Store(Protocol):
         """Deletes the archive rows with `start <= key < end`."""
 
     async def save_drains(self, term: Term, machines: frozenset[str]) -> None:
-        """For the other gates to read."""
+        """The other gates read these."""
 
     async def drains_of(self, gates: Sequence[str]) -> dict[str, frozenset[str]]:
         """Leaves out those that have never saved any."""
 
     async def sign_out(self, session: str, expires_at: float) -> None:
-        """For every gate. It needs no term."""
+        """It holds for every gate, and needs no term."""
 
     async def signed_out(self) -> Collection[str]: ...
 

@@ -80,7 +80,7 @@ def connect(path: Path) -> sqlite3.Connection:
         is_new = not path.exists()
         db = sqlite3.connect(path, timeout=BUSY_SECONDS, isolation_level=None)
         if is_new and os.geteuid() == 0:
-            # As after `sudo tollgate store restore`. SQLite gives its other files the owner of this one.
+            # That happens after `sudo tollgate store restore`. SQLite gives its other files this one's owner.
             folder = path.parent.stat()
             for file in (path, f"{path}-lock"):
                 # In a container, root may not be able to.

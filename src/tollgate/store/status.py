@@ -19,7 +19,7 @@ class MemberStatus(msgspec.Struct):
     name: str
     url: str
     state: str
-    # In etcd's own election. None: not in the quorum.
+    # This is its role in etcd's own election, or None if it is not in the quorum.
     role: Literal["leader", "follower"] | None = None
     size_bytes: int | None = None
 

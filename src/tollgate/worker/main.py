@@ -17,14 +17,14 @@ from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.checkout.workspace import Workspace
-from tollgate.worker.link.channel import Door
+from tollgate.worker.gate_folders import CACHE
+from tollgate.worker.link.channel import Rendezvous
+from tollgate.worker.link.machine_link import MachineLink
 from tollgate.worker.link.switchboard import Switchboard
-from tollgate.worker.link.tether import Tether
 from tollgate.worker.node import Node
-from tollgate.worker.quarters import CACHE
+from tollgate.worker.reaper.signal_watch import why_signals_go_unseen
 from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.sandbox.sandbox import Sandbox
-from tollgate.worker.sandbox.signal_watch import why_signals_go_unseen
 from tollgate.worker.shard import Host
 
 log = structlog.get_logger()
@@ -41,10 +41,10 @@ async def run_workers(
     tls_ca: str | None = None,
     isolation: Isolation = ISOLATED,
     drain: asyncio.Event | None = None,
-    door: Door | None = None,
+    rendezvous: Rendezvous | None = None,
     labels: tuple[str, ...] = (),
 ) -> None:
-    """Without the `door` of a switchboard, it runs one for its own nodes."""
+    """Without the `rendezvous` of a switchboard, it runs one for its own nodes."""
     if CACHE in names:
         raise TollgateError(f"a worker can't be named {CACHE}: the machine's object cache has that directory")
     if isolation.user:
@@ -65,26 +65,26 @@ async def run_workers(
         if why := why_signals_go_unseen():
             log.warning(why)
         host = Host(machine, dir, cache, session, tokens, sandbox)
-        tether, drain = Tether(), drain or asyncio.Event()
+        machine_link, drain = MachineLink(), drain or asyncio.Event()
 
         async def run_nodes() -> None:
             async with asyncio.TaskGroup() as nodes:
                 for name in names:
-                    nodes.create_task(Node(name, host, tether, labels).run(drain))
+                    nodes.create_task(Node(name, host, machine_link, labels).run(drain))
 
-        if door:
-            await race(run_nodes(), tether.run(door, names[0]))
+        if rendezvous:
+            await race(run_nodes(), machine_link.run(rendezvous, names[0]))
             return
-        with contextlib.closing(Door()) as door:
-            switchboard = Switchboard(door, machine, cells, session, tokens)
-            await race(run_nodes(), tether.run(door, names[0]), switchboard.run())
+        with contextlib.closing(Rendezvous()) as rendezvous:
+            switchboard = Switchboard(rendezvous, machine, cells, session, tokens)
+            await race(run_nodes(), machine_link.run(rendezvous, names[0]), switchboard.run())
 
 
 async def run_switchboard(
-    cells: Sequence[str], tokens_dir: Path, machine: str, tls_ca: str | None, door: Door
+    cells: Sequence[str], tokens_dir: Path, machine: str, tls_ca: str | None, rendezvous: Rendezvous
 ) -> None:
     async with client_session(tls_ca) as session:
-        await Switchboard(door, machine, cells, session, Tokens(tokens_dir)).run()
+        await Switchboard(rendezvous, machine, cells, session, Tokens(tokens_dir)).run()
 
 
 def _open_to_job_user(dir: Path, names: Sequence[str]) -> None:

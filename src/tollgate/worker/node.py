@@ -1,4 +1,4 @@
-"""A worker node. It holds one shard at most, from the order to start until the order to stop."""
+"""A worker node. It holds one shard at most, from the command to start until the command to stop."""
 
 import asyncio
 import contextlib
@@ -7,20 +7,20 @@ import secrets
 import structlog
 from msgspec.structs import replace
 
+from tollgate.core.health.hangs import HangLimit
 from tollgate.core.outcomes import Fault, Lost, Passed
-from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.faults import MachineFault, ServerFault, TreeFault
 from tollgate.protocol.connection import describe
-from tollgate.protocol.messages import Greet, Held, Limit, Order, Report, Start, StartTry
-from tollgate.worker.link.tether import Tether
-from tollgate.worker.quarters import Quarters
-from tollgate.worker.run_log import RunLog
+from tollgate.protocol.messages import Greet, Held, Limit, Report, Start, StartTry, WorkerCommand
+from tollgate.worker.gate_folders import GateFolders
+from tollgate.worker.link.machine_link import MachineLink
+from tollgate.worker.logs import RunLog
 from tollgate.worker.runner import Disturbed
 from tollgate.worker.shard import Ended, Host, Shard
 
 log = structlog.get_logger()
 
-# How long a result waits for the end of its log to reach the cell, and how long the log is tried after.
+# A result waits this long for the end of its log to reach the cell. The log is then tried for a while more.
 LOG_WAIT_SECONDS = 1.0
 LOG_LINGER_SECONDS = 30.0
 # An error is reported ever more slowly while errors repeat, so that a broken worker can't spin the queue.
@@ -28,22 +28,30 @@ FIRST_REST_SECONDS = 0.1
 LONGEST_REST_SECONDS = 10.0
 ERROR_CHARACTERS = 500
 FAULTS: dict[type[Exception], Fault] = {TreeFault: "tree", ServerFault: "server", MachineFault: "machine"}
-# How long a draining node waits for its last result to be stored.
+# A draining node waits this long for its last result to be stored.
 LAST_RESULT_SECONDS = 60.0
-# How long a result waits for a shutdown's signal to reach this process. Unless its job seems to have been
+# A result waits this long for a shutdown's signal to reach this process. Unless its job seems to have been
 # signalled, it waits no more than a share of the job's run, so that short jobs stay quick.
 NOTICE_SECONDS = 2.0
 PASS_SHARE, FAILURE_SHARE, FAILURE_SECONDS = 0.001, 0.02, 0.1
-# The least that a pass waits for a sign that its job was signalled, if the job catches SIGTERM or the node is
-# leaving.
+# A pass waits at least this long for a sign that its job was signalled, if the job catches SIGTERM or the
+# node is leaving.
 CAUGHT_SECONDS = 0.5
 
 
 class Node:
-    def __init__(self, name: str, host: Host, tether: Tether, labels: tuple[str, ...] = ()) -> None:
+    """One worker. It answers every command with a report of its whole state.
+
+    It holds a shard from `Start` until `Stop`. The leader sends that only once it has stored the result, so a
+    result outlasts any failover.
+    """
+
+    def __init__(
+        self, name: str, host: Host, machine_link: MachineLink, labels: tuple[str, ...] = ()
+    ) -> None:
         self._name, self._labels = name, labels
         self._host = host
-        self._tether = tether
+        self._machine_link = machine_link
         self._boot = secrets.token_hex(8)
         self._serial = 0
         self._held: Held | None = None
@@ -55,16 +63,16 @@ class Node:
         self._shipments: set[asyncio.Task[None]] = set()
         self._rest_seconds = FIRST_REST_SECONDS
         self._last_fault: Fault | None = None
-        self._quarters = Quarters(name, host)
+        self._folders = GateFolders(name, host)
 
     async def run(self, drain: asyncio.Event) -> None:
         """Once `drain` is set, it says that it is leaving, and returns when it is done with its shard."""
         RunLog(self._host.dir / self._name, self._name).note("boot")
-        self._tether.join(self._name, self)
+        self._machine_link.join(self._name, self)
         try:
             await self._drain_after(drain)
         finally:
-            self._tether.leave(self._name)
+            self._machine_link.leave(self._name)
             self.interrupt()
             for shipment in self._shipments:
                 shipment.cancel()
@@ -74,7 +82,7 @@ class Node:
         await drain.wait()
         self._leaving.set()
         if self._held:
-            self._tether.send(self.report())
+            self._machine_link.send(self.report())
         if self._work:
             log.info("finishing a shard before stopping; SIGINT stops at once", worker=self._name)
             await asyncio.wait([self._work])
@@ -99,25 +107,27 @@ class Node:
             has_host=self._runs_alone and self._held is not None,
         )
 
-    def obey(self, order: Order) -> None:
-        if isinstance(order, Start):
+    def obey(self, command: WorkerCommand) -> None:
+        if isinstance(command, Start):
             if self._held is None and not self._leaving.is_set():
-                self._held, self._stopped = order.held, False
-                self._runs_alone = order.runs_alone(can_seal=self._host.sandbox.why_unsealed is None)
-                host, workspace = self._quarters.enter(order.held.gate, order.tenant)
-                if isinstance(order, StartTry):
-                    host, workspace = self._quarters.enter_for_try(host, order)
-                self._shard = Shard(order, host, workspace, self._name, self._tether, self._report_news)
-                self._work = asyncio.create_task(self._serve(self._shard, order.held.build))
+                self._held, self._stopped = command.held, False
+                self._runs_alone = command.runs_alone(can_seal=self._host.sandbox.why_unsealed is None)
+                host, workspace = self._folders.enter(command.held.gate, command.tenant)
+                if isinstance(command, StartTry):
+                    host, workspace = self._folders.enter_for_try(host, command)
+                self._shard = Shard(
+                    command, host, workspace, self._name, self._machine_link, self._report_news
+                )
+                self._work = asyncio.create_task(self._serve(self._shard, command.held.build))
                 self._work.add_done_callback(self._work_ended)
-            self._tether.send(self.report())
-        elif self._held and (self._held.gate, self._held.build) == (order.gate, order.build):
-            if isinstance(order, Limit):
-                self._set_limit(order.limit)
+            self._machine_link.send(self.report())
+        elif self._held and (self._held.gate, self._held.build) == (command.gate, command.build):
+            if isinstance(command, Limit):
+                self._set_limit(command.limit)
                 return
-            if isinstance(order, Greet):
+            if isinstance(command, Greet):
                 if self._shard and not self._shard.has_ended:
-                    self._report_news(greeted_by=max(order.epoch, self._held.greeted_by))
+                    self._report_news(greeted_by=max(command.epoch, self._held.greeted_by))
                 return
             self._stopped = True
             if self._work:
@@ -127,7 +137,7 @@ class Node:
 
     def left(self, cell: str) -> None:
         # A download from a frozen cell would keep this machine's other fetches waiting.
-        self._quarters.abandon(cell)
+        self._folders.abandon(cell)
 
     def interrupt(self) -> None:
         """Kills the job, if one is running. Only once: a second cancellation would cut its clean-up short."""
@@ -145,7 +155,7 @@ class Node:
             # A report would have the leader offer it another shard.
             self._released.set()
         else:
-            self._tether.send(self.report())
+            self._machine_link.send(self.report())
 
     def _amend(self, **facts: object) -> None:
         self._held = self._held and replace(self._held, **facts)
@@ -154,20 +164,20 @@ class Node:
         if "symptoms" in facts and self._leaving.is_set():
             return
         self._amend(**facts)
-        self._tether.send(self.report())
+        self._machine_link.send(self.report())
 
     def _set_limit(self, limit: HangLimit) -> None:
         if self._shard:
             self._shard.watchdog.set_limit(limit)
         self._amend(limit=limit)
-        self._tether.send(self.report())
+        self._machine_link.send(self.report())
 
     async def _serve(self, shard: Shard, build: int) -> None:
         shipment = asyncio.create_task(shard.ship_log())
         self._shipments.add(shipment)
         shipment.add_done_callback(self._shipments.discard)
         try:
-            await self._quarters.make_room()
+            await self._folders.make_room()
             self._amend(outcome=await self._run(shard))
             self._rest_seconds = FIRST_REST_SECONDS
             await asyncio.wait([shipment], timeout=LOG_WAIT_SECONDS)
@@ -213,7 +223,8 @@ class Node:
             await self._wait_for_notice(NOTICE_SECONDS - wait)
         elif has_passed and self._leaving.is_set():
             await asyncio.sleep(CAUGHT_SECONDS)
-        if shard.was_signalled if has_passed else self._leaving.is_set():
+        was_shut_down = shard.was_signalled if has_passed else self._leaving.is_set()
+        if was_shut_down:
             raise MachineFault("it was shut down")
 
     async def _wait_for_notice(self, seconds: float) -> None:

@@ -32,12 +32,12 @@ class Assignment(Struct, frozen=True, kw_only=True):
     tree: str
     supply: Supply
     job: Job
-    # From 0, among the `job.shards` of this job.
+    # It counts from 0, among the `job.shards` of this job.
     shard: int
     # A job outlives a frozen worker by no more than this.
     lease_seconds: float = 10.0
     machine: str = ""
-    # Like `build`, but no other gate or installation has the same.
+    # This names the build too, but no other gate or installation has the same name.
     run: str = ""
     focus: Focus | None = None
     # The tests whose failures the job may excuse.
@@ -48,11 +48,11 @@ class Assignment(Struct, frozen=True, kw_only=True):
     precautions: tuple[str, ...] = ()
 
 
-class Verdict(Struct, frozen=True):
+class JobResult(Struct, frozen=True):
     passed: bool
     # The test that failed, if the job says.
     test: str | None = None
-    # Those of the tests in `Assignment.focus` that are known to have run and passed.
+    # These tests of `Assignment.focus` are known to have run and passed.
     confirmed: tuple[str, ...] = ()
     # The places in `Assignment.quarantined` of the tests that are known to have passed, and to have failed.
     quarantined_passes: tuple[int, ...] = ()
@@ -98,7 +98,7 @@ class Runner(ABC):
         return None
 
     @abstractmethod
-    async def run(self, log: LogSink) -> Verdict:
+    async def run(self, log: LogSink) -> JobResult:
         """Runs the job. However this ends, cancellation included, nothing of the job may be left running."""
 
     def was_signalled(self) -> bool:
@@ -106,7 +106,7 @@ class Runner(ABC):
         return False
 
     def catches_sigterm(self) -> bool:
-        """After `run`: whether the job could have answered that signal with a pass."""
+        """Whether the job could have answered SIGTERM with a pass. Call it after `run`."""
         return False
 
 

@@ -1,4 +1,4 @@
-"""One shard, from its order to its ending: fetch, check the tree, run, and send the log."""
+"""One shard, from the command to start until its outcome: fetch, check the tree, run, and send the log."""
 
 import asyncio
 import contextlib
@@ -12,9 +12,8 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from tollgate.base.errors import TollgateError
+from tollgate.base.errors import TollgateError, redact
 from tollgate.base.gates import DEFAULT_GATE, Tenant, gate_path
-from tollgate.base.redaction import redact
 from tollgate.base.wording import duration
 from tollgate.core.outcomes import Failed, Passed, TimedOut
 from tollgate.packs.faults import CheckoutFailed, FetchFailed, MachineFault, ServerFault, TooLarge, TreeFault
@@ -26,14 +25,12 @@ from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.checkout.workspace import Workspace
-from tollgate.worker.job_log import JobLog
-from tollgate.worker.link.tether import Tether
-from tollgate.worker.masking import Mask
-from tollgate.worker.run_log import RunLog
+from tollgate.worker.link.machine_link import MachineLink
+from tollgate.worker.logs import JobLog, RunLog
 from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, Runner, runner_named
 from tollgate.worker.sandbox.sandbox import Sandbox
-from tollgate.worker.symptoms import Symptoms, short_name
-from tollgate.worker.watchdog import Watchdog
+from tollgate.worker.secrets.masking import Mask
+from tollgate.worker.watchdog import Symptoms, Watchdog, short_name
 
 Ended = Passed | Failed | TimedOut
 
@@ -65,36 +62,42 @@ class Host:
     session: aiohttp.ClientSession
     tokens: Tokens
     sandbox: Sandbox
-    # For `Quarters`.
+    # `GateFolders` keeps these for each gate, so that the nodes share them.
     sandboxes: dict[tuple[str, Tenant], Sandbox] = field(default_factory=dict)
     other_caches: dict[Path, ObjectCache] = field(default_factory=dict)
 
 
 class Shard:
+    """One run of one shard. It prepares the checkout, waits for its turn, and runs the job under a watchdog.
+
+    It ends with `Passed`, `Failed` or `TimedOut`. Anything else is an exception, whose class says who is to
+    blame.
+    """
+
     def __init__(
         self,
-        order: Start,
+        start: Start,
         host: Host,
         workspace: Workspace,
         worker: str,
-        tether: Tether,
+        machine_link: MachineLink,
         report: Callable[..., None],
     ) -> None:
         """`report` takes the fields of `Held` that have changed."""
-        self._mask = Mask(host.sandbox.secrets(order.job.command), workspace.checkout)
-        self._mask.cover(order.job, os.environ)
-        self.log = JobLog(order.log_bytes, self._mask)
-        self.watchdog = Watchdog(order)
-        self._order = order
+        self._mask = Mask(host.sandbox.secrets(start.job.command), workspace.checkout)
+        self._mask.cover(start.job, os.environ)
+        self.log = JobLog(start.log_bytes, self._mask)
+        self.watchdog = Watchdog(start)
+        self._start = start
         self._host = host
         self._workspace = workspace
         self._worker = worker
-        self._tether = tether
+        self._machine_link = machine_link
         self._report = report
-        self._symptoms = Symptoms(order.held.shard)
+        self._symptoms = Symptoms(start.held.shard)
         self._runner: Runner | None = None
         self.has_ended = self._preparing = False
-        # Of the present checkout, the time spent waiting for the cell.
+        # This is how long the present checkout has waited for the cell.
         self._fetch_seconds = 0.0
         # The checkout's deadline, if that time does not count towards it.
         self._own_time: asyncio.Timeout | None = None
@@ -105,7 +108,7 @@ class Shard:
         """An exception means that the shard has no result. `packs/faults.py` says whose fault each is."""
         try:
             self._runner = self._make_runner()
-            if isinstance(self._order, StartTry):
+            if isinstance(self._start, StartTry):
                 self._require_seal(self._runner)
             return await self._run(self._runner)
         finally:
@@ -113,7 +116,7 @@ class Shard:
 
     def _require_seal(self, runner: Runner) -> None:
         """The leader sends a try only where it can be sealed, but nothing rests on that."""
-        job, sandbox = self._order.job, self._host.sandbox
+        job, sandbox = self._start.job, self._host.sandbox
         if not (runner.confines_tries and job.asks_for_seal and sandbox.confined):
             raise MachineFault(f"the runner {job.runner} can't seal job {job.name} for a try")
         if sandbox.why_unsealed:
@@ -133,8 +136,8 @@ class Shard:
 
     async def _run(self, runner: Runner) -> Ended:
         await self._prepare_or_blame(runner)
-        held = self._order.held
-        facts = {"build": held.build, "shard": held.shard, "tree": held.tree, "attempt": self._order.attempt}
+        held = self._start.held
+        facts = {"build": held.build, "shard": held.shard, "tree": held.tree, "attempt": self._start.attempt}
         if held.gate != DEFAULT_GATE:
             facts["gate"] = held.gate
         if self._host.sandbox.confined:
@@ -181,13 +184,13 @@ class Shard:
     async def ship_log(self) -> None:
         """Each cell that the worker attaches to gets the log from its start."""
         while True:
-            cell, link = await self._tether.attached()
+            cell, link = await self._machine_link.attached()
             if await race(self._ship_to(cell), link.ended()):
                 return
             await asyncio.sleep(FETCH_RETRY_SECONDS)
 
     async def _ship_to(self, cell: str) -> bool:
-        held = self._order.held
+        held = self._start.held
         url = (
             cell
             + gate_path(held.gate)
@@ -209,32 +212,32 @@ class Shard:
         return True
 
     def _make_runner(self) -> Runner:
-        order, host = self._order, self._host
+        start, host = self._start, self._host
         assignment = Assignment(
-            build=order.held.build,
-            run=order.run,
-            attempt=order.attempt,
-            tree=order.held.tree,
-            supply=Supply(order.ticket, self._through_cell),
-            job=order.job,
-            shard=order.job_shard,
-            lease_seconds=self._tether.lease_seconds,
+            build=start.held.build,
+            run=start.run,
+            attempt=start.attempt,
+            tree=start.held.tree,
+            supply=Supply(start.ticket, self._through_cell),
+            job=start.job,
+            shard=start.job_shard,
+            lease_seconds=self._machine_link.lease_seconds,
             machine=host.machine,
-            focus=order.focus,
-            quarantined=order.quarantined,
-            quarantined_files=order.quarantined_files,
-            precautions=order.precautions,
+            focus=start.focus,
+            quarantined=start.quarantined,
+            quarantined_files=start.quarantined_files,
+            precautions=start.precautions,
         )
-        if order.is_rerun:
+        if start.is_rerun:
             assignment = _under_new_ids(assignment)
-        return runner_named(order.job.runner)(assignment, self._workspace, host.sandbox)
+        return runner_named(start.job.runner)(assignment, self._workspace, host.sandbox)
 
     async def _prepare_or_blame(self, runner: Runner) -> None:
         """A tree that no machine can hold must not be retried for ever."""
         try:
             return await self._prepare(runner)
         except (CheckoutFailed, TooLarge) as fault:
-            if self._order.attempt < PATIENT_ATTEMPTS:
+            if self._start.attempt < PATIENT_ATTEMPTS:
                 raise
             if isinstance(fault, TooLarge):
                 raise TreeFault(f"its content is too large: {fault}") from None
@@ -251,24 +254,24 @@ class Shard:
 
     async def _holds_base_with_ease(self, supply: Supply) -> bool:
         with contextlib.suppress(TollgateError, OSError):
-            async with asyncio.timeout(self._order.prepare_seconds):
+            async with asyncio.timeout(self._start.prepare_seconds):
                 return await self._workspace.holds_base_with_ease(supply)
         return False
 
     async def _prepare(self, runner: Runner) -> None:
-        order, assignment = self._order, runner.assignment
+        start, assignment = self._start, runner.assignment
         self._slow = asyncio.get_running_loop().call_later(PREPARING_SECONDS, self._report_preparing, True)
-        self._fetch_seconds, is_patient = 0.0, order.attempt >= WAITING_ATTEMPTS
+        self._fetch_seconds, is_patient = 0.0, start.attempt >= WAITING_ATTEMPTS
         try:
-            async with asyncio.timeout(order.prepare_seconds) as deadline:
+            async with asyncio.timeout(start.prepare_seconds) as deadline:
                 self._own_time = deadline if is_patient else None
                 await self._workspace.fetch(assignment.supply)
                 tree = await runner.prepare()
         except TimeoutError:
             if not deadline.expired():
                 raise
-            late = f"no checkout after {order.prepare_seconds:g} s"
-            if not is_patient and self._fetch_seconds > order.prepare_seconds / 2:
+            late = f"no checkout after {start.prepare_seconds:g} s"
+            if not is_patient and self._fetch_seconds > start.prepare_seconds / 2:
                 raise FetchFailed(late) from None
             if is_patient and self._fetch_seconds > (seconds := self._longest_wait) - CLOCK_SLACK_SECONDS:
                 raise TreeFault(f"its content was still being fetched after {duration(seconds)}") from None
@@ -280,7 +283,7 @@ class Shard:
 
     async def _confirm_sources(self, supply: Supply) -> None:
         """It waits for a server that is down, since running the job again would cost more."""
-        give_up_at = time.monotonic() + self._order.prepare_seconds
+        give_up_at = time.monotonic() + self._start.prepare_seconds
         while True:
             try:
                 return await self._workspace.confirm_sources(supply)
@@ -290,7 +293,7 @@ class Shard:
 
     @property
     def _longest_wait(self) -> float:
-        return max(LONGEST_WAIT_SECONDS, self._order.prepare_seconds)
+        return max(LONGEST_WAIT_SECONDS, self._start.prepare_seconds)
 
     async def _through_cell(self, fetch: Fetch) -> None:
         clock, deadline = asyncio.get_running_loop().time, self._own_time
@@ -306,12 +309,12 @@ class Shard:
 
     async def _fetch_from_any_cell(self, fetch: Fetch) -> None:
         async def fetch_from(cell: str) -> bool:
-            await fetch(cell + gate_path(self._order.held.gate))
+            await fetch(cell + gate_path(self._start.held.gate))
             return True
 
         give_up_at = None
         while True:
-            cell, link = await self._tether.attached()
+            cell, link = await self._machine_link.attached()
             try:
                 if await race(fetch_from(cell), link.ended()):
                     return
@@ -319,7 +322,7 @@ class Shard:
                 raise
             except (FetchFailed, ServerFault):
                 # The cache has retried already, but perhaps with a cell that is about to be given up.
-                give_up_at = give_up_at or time.monotonic() + self._tether.lease_seconds
+                give_up_at = give_up_at or time.monotonic() + self._machine_link.lease_seconds
                 if time.monotonic() >= give_up_at:
                     raise
             await asyncio.sleep(jittered(FETCH_RETRY_SECONDS))
@@ -357,7 +360,7 @@ class Shard:
             raise MachineFault(f"other jobs on this machine kept the job waiting for {seconds:g} s") from None
 
     async def _run_job(self, runner: Runner) -> Ended:
-        watchdog, hung_after, tree = self.watchdog, None, self._order.held.tree
+        watchdog, hung_after, tree = self.watchdog, None, self._start.held.tree
 
         def print_output(data: bytes) -> None:
             if data:
@@ -380,7 +383,7 @@ class Shard:
             async with asyncio.timeout(watchdog.fixed_limit) as deadline:
                 watching, runner.report_end = asyncio.create_task(stop_when_hung()), stop_timing
                 try:
-                    verdict = await runner.run(print_output)
+                    result = await runner.run(print_output)
                 finally:
                     watching.cancel()
         except TimeoutError:
@@ -392,17 +395,15 @@ class Shard:
             self.log.write(f"\n[tollgate: stopped {why}]\n".encode())
             return TimedOut(tree=tree, seconds=watchdog.seconds, silence=hung_after)
         ended: Passed | Failed
-        if verdict.passed:
+        if result.passed:
             ended = Passed(tree=tree, seconds=watchdog.seconds, silence=round(watchdog.longest_silence, 3))
         else:
-            ended = Failed(
-                tree=tree, seconds=watchdog.seconds, test=short_name(self._mask.name(verdict.test))
-            )
+            ended = Failed(tree=tree, seconds=watchdog.seconds, test=short_name(self._mask.name(result.test)))
         return replace(
             ended,
-            confirmed=verdict.confirmed,
-            quarantined_passes=verdict.quarantined_passes,
-            quarantined_failures=verdict.quarantined_failures,
+            confirmed=result.confirmed,
+            quarantined_passes=result.quarantined_passes,
+            quarantined_failures=result.quarantined_failures,
         )
 
 

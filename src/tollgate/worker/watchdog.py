@@ -1,24 +1,27 @@
-"""Times a running job and its silences, and says when to give up on it."""
+"""Watches a running job: times it and its silences, says when to give up on it, and gathers its symptoms."""
 
 import asyncio
 import contextlib
 import time
 from collections.abc import Callable
 
-from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit, fixed_limit
+from tollgate.core.health.hangs import UNLEARNT, HangLimit, fixed_limit
+from tollgate.core.model import MAX_SYMPTOMS, Symptom
 from tollgate.protocol.messages import Start
 
 # After a stall of this process, output that is waiting gets this long to be read.
 RECHECK_SECONDS = 0.1
 
+TEST_NAME_CHARACTERS = 300
+
 
 class Watchdog:
-    def __init__(self, order: Start) -> None:
-        self._limit = order.held.limit or UNLEARNT
+    def __init__(self, start: Start) -> None:
+        self._limit = start.held.limit or UNLEARNT
         # If a control had longer than its suspect, an outage that slows every tree would fail that.
-        factor = 1 if order.ticket.kind == "main" else order.patience
-        self.fixed_limit = fixed_limit(order.job, factor, self._limit)
-        self._order = order
+        factor = 1 if start.ticket.kind == "main" else start.patience
+        self.fixed_limit = fixed_limit(start.job, factor, self._limit)
+        self._start = start
         self._began = self._last_output = self._longest_silence = 0.0
         self._limit_changed = asyncio.Event()
 
@@ -46,7 +49,10 @@ class Watchdog:
         self._longest_silence, self._last_output = self.longest_silence, self.seconds
 
     def is_stuck(self, test_seconds: float) -> bool:
-        """Of a test that is still running. It counts as a silence, which it would be if it ran last."""
+        """Whether a test that is still running has run unusually long.
+
+        It counts as a silence, which it would be if it ran last.
+        """
         seconds = min(test_seconds, self.seconds)
         self._longest_silence = max(self._longest_silence, seconds)
         return seconds >= self._limit.silence
@@ -58,7 +64,7 @@ class Watchdog:
         await self._until(self._hung_at)
 
     def _hung_at(self) -> float:
-        return self._limit.hung_at(self._order.job, self._last_output, self._order.patience)
+        return self._limit.hung_at(self._start.job, self._last_output, self._start.patience)
 
     async def _until(self, due: Callable[[], float]) -> None:
         while True:
@@ -70,3 +76,27 @@ class Watchdog:
                 await asyncio.sleep(RECHECK_SECONDS)
                 if self.seconds >= due():
                     return
+
+
+def short_name(test: str | None) -> str | None:
+    return test[:TEST_NAME_CHARACTERS] if test else None
+
+
+class Symptoms:
+    """Gathers the symptoms of one running shard, within a bound. The worker and the simulator both use it."""
+
+    def __init__(self, shard: int) -> None:
+        self.seen: tuple[Symptom, ...] = ()
+        self._shard = shard
+        self._tests: set[str | None] = set()
+
+    def add(self, seconds: float, test: str | None) -> bool:
+        """Returns whether it is news. Each test is kept once, and so is a silence, which has no test."""
+        # The last place is kept for a silence.
+        if test is not None and (not test or len(self.seen) >= MAX_SYMPTOMS - 1):
+            return False
+        if (test := short_name(test)) in self._tests:
+            return False
+        self._tests.add(test)
+        self.seen += (Symptom(self._shard, round(seconds, 3), test),)
+        return True

@@ -8,7 +8,8 @@ import msgspec
 import pytest
 
 from tests.forge.github import model
-from tollgate.base.config import GitHub, Security, parse_config
+from tollgate.base.config import GitHub, Security
+from tollgate.base.config_file import parse_config
 from tollgate.forge.batches import SharedReads
 from tollgate.forge.github import app, wire
 from tollgate.forge.github.api import GitHubApi

@@ -12,7 +12,8 @@ from tests.cluster.harness import tollgate, until
 from tests.forge.github import model, schemas
 from tests.forge.github.team import checks_rule, next_second, reviews_rule, rule
 from tests.forge.team import seconds_pass
-from tollgate.base.config import GitHub, Security, parse_config
+from tollgate.base.config import GitHub, Security
+from tollgate.base.config_file import parse_config
 from tollgate.forge.github import app
 from tollgate.forge.github.client import Client, addresses
 from tollgate.forge.interface import ForgeError

@@ -8,11 +8,11 @@ from collections.abc import Awaitable, Callable, Sequence, Set
 
 import msgspec
 
-from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict, Overloaded, TollgateError, Unavailable, Undated
 from tollgate.coordinator.approvals.applicants import Applicant, Line, Moment
-from tollgate.coordinator.approvals.places import Batch, Places
+from tollgate.coordinator.approvals.class_caps import Batch, ClassCaps
 from tollgate.coordinator.approvals.signatures import SignatureRule
+from tollgate.coordinator.faults import NO_LONGER_LEADS
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
@@ -22,11 +22,11 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.appeals.returns import in_place_of, require_returnable, return_key
 from tollgate.core.classes.held_since import left_after
 from tollgate.core.classes.membership import never_held
-from tollgate.core.limits import MOST_KEYS
-from tollgate.core.model import Approval, Change, Membership
-from tollgate.core.pause_wording import pause_in_words
-from tollgate.core.pauses import MAIN_IN_DOUBT
+from tollgate.core.model import MOST_KEYS, Approval, Change, Membership
+from tollgate.core.pausing.pauses import MAIN_MAY_HAVE_MOVED
+from tollgate.core.pausing.wording import pause_in_words
 from tollgate.core.requests import Requests, needs_of, queued_as, require_after, same_approval
+from tollgate.forge.interface import VettedApproval
 from tollgate.git.mirror.fetcher import SECONDS_A_COMMIT, Problems
 from tollgate.git.mirror.inspection import CommitSpan, Inspected
 from tollgate.git.mirror.mirror import Main, Mirror
@@ -34,7 +34,7 @@ from tollgate.git.origin.replicas import fetch_just_pushed
 from tollgate.runtime.tasks import Background, both, race
 from tollgate.runtime.turns import thin_out
 
-# What the approvals of one batch cover, counted for each. They are recorded in one turn of the event loop.
+# A batch is recorded in one turn of the event loop, so its approvals may cover only so many commits in all.
 BATCH_COMMITS = 50_000
 # A batch costs about as much as one approval. So while several are in hand, batches begin up to this far
 # apart: less if the origin is quick, since each then costs little.
@@ -58,7 +58,7 @@ class Admission:
         pins: QueuePins,
         lander: Lander,
         signatures: SignatureRule,
-        places: Places,
+        places: ClassCaps,
         history: HistoryQueries,
     ) -> None:
         self.places, self._history = places, history
@@ -67,38 +67,32 @@ class Admission:
         self._pins, self._lander, self._signatures = pins, lander, signatures
         self._to_fetch, self._to_weigh, self._to_inspect, self._to_admit = (Line() for _ in range(4))
         self._aside = Background()
-        # In order of arrival.
+        # These are in the order of their arrival.
         self._fetching: dict[Applicant, asyncio.Task[None]] = {}
-        # By the commit of each large change that is being checked: its applicant, and those behind that.
+        # While a large change is checked, its applicant and those built on it wait here, under its commit.
         self._surveys: dict[str, list[Applicant]] = {}
         self._unanswered: set[Applicant] = set()
         # Ids of failed pins are not used again in this term.
         self._next_id = 0
         self._moment = Moment((), 0)
-        # What the last batch took until its pins were ready.
+        # The last batch took this long until its pins were ready.
         self._inspection_seconds = 0.0
 
     async def submit(
         self,
-        request: ApprovalRequest,
-        by: str,
-        pull: int | None,
+        vetted: VettedApproval,
         *,
-        needs: Sequence[int] = (),
-        asked_at: float | None = None,
-        within: Set[str] | None = None,
+        member: Membership | None = None,
         is_undated: bool = False,
         replaces: Change | None = None,
-        member: Membership | None = None,
     ) -> tuple[Change, bool]:
-        """The answer is no acknowledgement until the engine has stored it.
+        """Returns the change, and whether it is new. That is no acknowledgement until it has been stored.
 
-        It lands only after each of `needs`, whatever has become of them. With `within`, it is refused if it
-        would cover any other commit. One that `replaces` a failed change is refused unless that may return.
+        An approval that `replaces` a failed change is refused unless that change may return.
         """
         if len(self._unanswered) >= MOST_WAITING:
             raise Overloaded(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
-        applicant = Applicant(request, by, pull, needs, asked_at, within, self._now(), is_undated, replaces)
+        applicant = Applicant(vetted, self._now(), is_undated, replaces)
         applicant.member = replaces.member and never_held(replaces.member) if replaces else member
         async with self.places.entering(applicant):
             self._unanswered.add(applicant)
@@ -127,7 +121,7 @@ class Admission:
             )
         finally:
             for applicant in self._unanswered:
-                applicant.refuse(Unavailable("this coordinator no longer leads: try again"))
+                applicant.refuse(Unavailable(NO_LONGER_LEADS))
 
     async def _keep_fetching(self) -> None:
         """Gets the next batch's commits while the last one is pinned, but does not wait out a slow fetch."""
@@ -195,7 +189,9 @@ class Admission:
     async def _check_signatures(self, batch: list[Applicant]) -> None:
         """The forge has judged those of a pull request."""
         new = [
-            each for each in batch if not (each.obstacle or each.pull or self._is_queued(each.request.commit))
+            each
+            for each in batch
+            if not (each.obstacle or each.vetted.pull or self._is_queued(each.request.commit))
         ]
         commits = [each.request.commit for each in new]
         try:
@@ -207,7 +203,7 @@ class Admission:
             applicant.obstacle = applicant.obstacle or refusals.get(applicant.request.commit)
 
     def _require_known_main(self) -> None:
-        if pause := self._engine.view.pauses.find(*MAIN_IN_DOUBT):
+        if pause := self._engine.view.pauses.find(*MAIN_MAY_HAVE_MOVED):
             raise Unavailable(pause_in_words(pause))
 
     async def _fetch_one(self, applicant: Applicant) -> None:
@@ -323,7 +319,7 @@ class Admission:
             elif not applicant.answer.done():
                 if covered >= BATCH_COMMITS or len(accepted) >= room:
                     break
-                if full := self.places.claim(applicant, result.covers, members):
+                if full := self.places.take_place(applicant, result.covers, members):
                     applicant.refuse(full)
                     continue
                 covered += len(result.covers)
@@ -385,7 +381,9 @@ class Admission:
         """Had it not been held, it would have failed with any change beneath it that has left the queue."""
         try:
             # A retry names the changes beneath it, and has been compared with the history already.
-            ended = await self._history.last_endings_of(commits) if commits and held.within is None else ()
+            ended = (
+                await self._history.last_endings_of(commits) if commits and held.vetted.within is None else ()
+            )
         except Unavailable as error:
             return error
         for change in await self._archive.changes(sorted({*withdrawn, *ended} - {*_named_by(held)})):
@@ -433,9 +431,9 @@ class Admission:
             title_given=bool(request.title),
             ref=request.ref,
             after=request.after,
-            by=applicant.by,
-            pull=applicant.pull,
-            asked_at=applicant.asked_at,
+            by=applicant.vetted.by,
+            pull=applicant.vetted.pull,
+            asked_at=applicant.vetted.asked_at,
             covers=found.covers,
             paths=found.survey.paths or applicant.paths or (),
             needs=(*unmet, *lost),
@@ -460,7 +458,7 @@ class Admission:
         self, accepted: list[tuple[Applicant, Approval]], repeats: list[Applicant], queued: list[Change]
     ) -> None:
         other_keys = [
-            (change, each.request.key, (*change.also_by, each.by))
+            (change, each.request.key, (*change.also_by, each.vetted.by))
             for each in repeats
             if (change := each.queued_as)
         ]
@@ -480,7 +478,7 @@ class Admission:
         for applicant, (change, key, _) in zip(repeats, other_keys, strict=True):
             # If it ended while the pins were pushed, the request starts again in the next batch.
             if change.state == "queued":
-                self._engine.request(Requests.repeat, change.commit, key, applicant.by)
+                self._engine.request(Requests.repeat, change.commit, key, applicant.vetted.by)
                 applicant.accept(change, created=False)
         merged = {change.id: change for change in queued if change.state == "merged"}
         landed = set[str]().union(*(change.covers for change in merged.values()))
@@ -498,7 +496,7 @@ class Admission:
 
 
 def _named_by(applicant: Applicant) -> list[int]:
-    return [*applicant.needs, *filter(None, [applicant.request.after])]
+    return [*applicant.vetted.needs, *filter(None, [applicant.request.after])]
 
 
 def _has_merged(change: Change | None) -> bool:
@@ -508,7 +506,7 @@ def _has_merged(change: Change | None) -> bool:
 def _objection(applicant: Applicant, found: Inspected) -> Conflict | None:
     if change := applicant.withdrawn.get(found.commit):
         return Conflict(f"that commit was withdrawn, as change {change.id}, after this request was made")
-    within = applicant.within
+    within = applicant.vetted.within
     if within is not None and (more := [commit for commit in found.covers if commit not in within]):
         below = next((commit for commit in more if commit != found.commit), found.commit)
         return Conflict(

@@ -1,12 +1,13 @@
 """An approval on its way into the queue, and the lines in which it waits for each step."""
 
 import asyncio
-from collections.abc import Sequence, Set
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import TollgateError
 from tollgate.core.model import Change, Membership
+from tollgate.forge.interface import VettedApproval
 from tollgate.git.mirror.inspection import Inspected
 
 # A batch costs the host about the same whatever its size: up to a second, for a walk of the whole tree.
@@ -27,12 +28,7 @@ class Moment:
 
 @dataclass(eq=False)
 class Applicant:
-    request: ApprovalRequest
-    by: str
-    pull: int | None
-    needs: Sequence[int]
-    asked_at: float | None
-    within: Set[str] | None
+    vetted: VettedApproval
     came: Moment
     # It may be older than any withdrawal.
     is_undated: bool
@@ -49,12 +45,16 @@ class Applicant:
     queued_as: Change | None = None
     # Why it can't be compared with the origin's main. A repeat of a known key is answered all the same.
     obstacle: TollgateError | None = None
-    # As they were ahead of its batch, if they were looked at then. They only order it, and spare work.
+    # In a crowd, these are read ahead of its batch. They only order it, and spare work.
     covers: tuple[str, ...] | None = None
     inspected: Inspected | None = None
-    # Of a large change, once it has been checked.
+    # A large change's paths are set once it has been checked.
     paths: tuple[str, ...] | None = None
     is_set_aside: bool = False
+
+    @property
+    def request(self) -> ApprovalRequest:
+        return self.vetted.request
 
     def accept(self, change: Change, *, created: bool) -> None:
         if not self.answer.done():

@@ -10,15 +10,15 @@ from tollgate.api.schemas import MOST_RETRIED, ApprovalRequest, ChangeView, Retr
 from tollgate.base.errors import ClassFull, Conflict, NotFound, TollgateError, Unavailable
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.storage.archive import Archive
-from tollgate.core.id_lists import listed
+from tollgate.core.explain.id_lists import listed
 from tollgate.core.model import REPLACED_BY_RETRY, REVERT_KEY_PREFIX, Change, fell_with_parent
 from tollgate.core.requests import not_doomed
 from tollgate.core.state import State
 from tollgate.git.mirror.lost import Lost
 
 
-class Renewal(NamedTuple):
-    """An approval that may bring no more than the one that it renews. See `Admission.submit`."""
+class Reapproval(NamedTuple):
+    """An approval that may bring no more than the one that it renews. See `VettedApproval`."""
 
     request: ApprovalRequest
     # The pull request that the commit's last change was held to.
@@ -27,18 +27,18 @@ class Renewal(NamedTuple):
     within: frozenset[str]
     # One that was not named rests on its old request, so a /cancel since then still counts.
     asked_at: float | None
-    # Of the approval that it renews.
+    # This is the time of the earlier approval.
     approved_at: float
     is_revert: bool
 
 
-Approve = Callable[[Renewal], Awaitable[tuple[ChangeView, bool]]]
+Approve = Callable[[Reapproval], Awaitable[tuple[ChangeView, bool]]]
 # Why the caller may not retry that change, if so.
 Objection = Callable[[Change], Awaitable[TollgateError | None]]
 
 
 async def latest_approval(change: Change, state: State, archive: Archive, history: HistoryQueries) -> Change:
-    """Of the same commit."""
+    """Returns the latest change of the same commit."""
     for id in state.holders.get(change.commit, ()):
         if state.changes[id].commit == change.commit:
             return state.changes[id]
@@ -47,7 +47,7 @@ async def latest_approval(change: Change, state: State, archive: Archive, histor
 
 
 def still_approved(change: Change, merged_in: Mapping[str, int], lost: Lost) -> frozenset[str]:
-    """Not the commits that have landed since its approval. If main lacks them, somebody took them off."""
+    """Leaves out the commits that have landed since. If main lacks those, somebody took them off."""
     if change.id < lost.unknown_below:
         return frozenset()
     needs = set(change.needs)
@@ -126,7 +126,7 @@ class Retry:
 
         If they are `vetted`, one also waits for those that it is built on, which must be queued by then.
         """
-        wave: dict[str, Renewal] = {}
+        wave: dict[str, Reapproval] = {}
         landed = await self._history.merged_in({c for change in self._chosen.values() for c in change.covers})
         lost = await self._forced_off(min(change.id for change in self._chosen.values()))
         doomed = set[str]()
@@ -152,7 +152,7 @@ class Retry:
                 asked_at = (
                     None if change.id in self._request.changes else change.asked_at or change.approved_at
                 )
-                wave[change.commit] = Renewal(
+                wave[change.commit] = Reapproval(
                     request, change.pull, needs, within, asked_at, change.approved_at, _is_revert(change)
                 )
             except Conflict as error:
@@ -317,7 +317,7 @@ class Retry:
             held_since=self._request.held_since,
         )
 
-    async def _send(self, wave: dict[str, Renewal], approve: Approve) -> None:
+    async def _send(self, wave: dict[str, Reapproval], approve: Approve) -> None:
         answers = await asyncio.gather(*map(approve, wave.values()), return_exceptions=True)
         held = list[ClassFull]()
         for commit, answer in zip(wave, answers, strict=True):

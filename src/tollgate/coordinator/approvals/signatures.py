@@ -34,7 +34,7 @@ class SignatureRule:
         self._turn = asyncio.Lock()
 
     async def refusals(self, commits: Sequence[str]) -> dict[str, TollgateError]:
-        """By commit. One that can't be approved for another reason is left to the other checks."""
+        """A commit that can't be approved for another reason is left to the other checks."""
         if not self._applies:
             return {}
         async with self._turn:

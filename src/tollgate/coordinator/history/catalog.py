@@ -17,12 +17,13 @@ import msgspec
 
 from tollgate.base.config import Queue
 from tollgate.base.errors import Unavailable
-from tollgate.base.projects import projects_of
+from tollgate.base.paths import projects_of
+from tollgate.coordinator.faults import NO_LONGER_LEADS
 from tollgate.coordinator.status.describe import because_of
 from tollgate.coordinator.storage.archive import BuildRow, kept_paths
 from tollgate.core.appeals.model import RUN_REASONS
 from tollgate.core.model import Change, fell_with_parent
-from tollgate.core.trend import has_hung, worker_seconds
+from tollgate.core.progress.trend import has_hung, worker_seconds
 from tollgate.runtime.folders import make_folder
 
 T = TypeVar("T")
@@ -123,7 +124,7 @@ class Catalog:
 
     async def _in(self, threads: ThreadPoolExecutor, work: Callable[[], T]) -> T:
         if self._closed:
-            raise Unavailable("this coordinator no longer leads: try again")
+            raise Unavailable(NO_LONGER_LEADS)
         try:
             return await asyncio.get_running_loop().run_in_executor(threads, work)
         except (sqlite3.Error, OSError) as error:

@@ -8,14 +8,19 @@ A test is listed only if one of its failures can't be put down to an outage.
 """
 
 import json
+import math
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from itertools import groupby, pairwise
+from typing import NamedTuple
 
 import msgspec
 
 from tollgate.api.schemas import Flake
-from tollgate.coordinator.history import outages
 from tollgate.core.thresholds import THRESHOLDS
+
+# When a build began, and its id, since many begin in one step.
+Turn = tuple[float, float]
 
 # A build that was cancelled this soon after a failure ahead of it is taken to be that failure's cost.
 FALLOUT_SECONDS = 1.0
@@ -109,11 +114,43 @@ ORDER BY proven DESC, wasted_runs DESC, failures DESC, wait_seconds DESC, test L
 RUNS_BETWEEN = "SELECT count(*) FROM builds WHERE id >= ? AND id < ? AND state IN ('passed', 'failed')"
 
 
+class Failure(NamedTuple):
+    test: str
+    began: Turn
+    build: int
+    # From then on, a failure of the test is another event.
+    over: Turn
+
+
+def over(began: Turn, ended_at: float, passes: Iterable[tuple[int, float, float]]) -> Turn:
+    """`passes` speak for the tests of the failed build. Each is an id, a start and an end."""
+    # A pass that began earlier dates no recovery, so the failure then stands for one more run.
+    turns = (
+        (start, id) if (start, id) >= began else (ended_at + end - start, math.inf)
+        for id, start, end in passes
+    )
+    return min(turns, default=(2 * ended_at - began[0], math.inf))
+
+
+def struck_builds(failures: Iterable[Failure]) -> set[int]:
+    """The builds that a short outage failed, which show no flake.
+
+    An outage fails a test in every build that runs it, so its failures follow each other with no pass begun
+    in between. Not just any pass counts, since a job may select its tests.
+    """
+    struck = set[int]()
+    for _, alike in groupby(sorted(failures), lambda failure: failure.test):
+        for earlier, later in pairwise(alike):
+            if later.began < earlier.over:
+                struck |= {earlier.build, later.build}
+    return struck
+
+
 def flaky_tests(db: sqlite3.Connection, limit: int) -> list[Flake]:
     """The proven ones first, and then the worst first."""
     db.execute("PRAGMA temp_store = MEMORY")
     db.execute(FLAKED, {"red": THRESHOLDS.red_after_failures})
-    struck = json.dumps([*outages.struck_builds(_failures(db))])
+    struck = json.dumps([*struck_builds(_failures(db))])
     db.row_factory = sqlite3.Row
     rows = db.execute(FLAKES, {"fallout": FALLOUT_SECONDS, "struck": struck, "limit": limit}).fetchall()
     # One pass over the builds, from the newest, counts those since each test's first flake.
@@ -125,7 +162,7 @@ def flaky_tests(db: sqlite3.Connection, limit: int) -> list[Flake]:
     return msgspec.convert(found, list[Flake], strict=False)
 
 
-def _failures(db: sqlite3.Connection) -> Iterator[outages.Failure]:
+def _failures(db: sqlite3.Connection) -> Iterator[Failure]:
     for test, id, started_at, ended_at, passes in db.execute(FAILURES):
         began = (started_at, id)
-        yield outages.Failure(test, began, id, outages.over(began, ended_at, json.loads(passes)))
+        yield Failure(test, began, id, over(began, ended_at, json.loads(passes)))

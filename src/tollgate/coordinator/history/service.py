@@ -69,7 +69,7 @@ class HistoryQueries:
             raise Unavailable("this leader is still indexing the history: try again shortly")
 
     async def last_endings_of(self, commits: Sequence[str]) -> list[int]:
-        """For each commit that has one. A catalog that is still being built lacks the oldest."""
+        """Leaves out a commit with no ending. A catalog that is still being built lacks the oldest."""
         await self._indexer.refresh("endings", timeout_seconds=CATCH_UP_SECONDS)
         last = (
             "SELECT max(id) FROM commits JOIN endings ON id = change"

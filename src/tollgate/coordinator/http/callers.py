@@ -13,7 +13,7 @@ from tollgate.base.config import Config
 from tollgate.base.errors import NotFound, Unavailable
 from tollgate.coordinator.http.routes import READ
 from tollgate.coordinator.signin.people import People, way_back
-from tollgate.coordinator.signin.sign_outs import SignOuts
+from tollgate.coordinator.signin.sessions import SignOuts
 from tollgate.runtime.net import json_response
 from tollgate.runtime.tokens import Caller, Right, Tokens, Unauthorized
 from tollgate.store.interface import Store

@@ -11,7 +11,7 @@ from aiohttp import hdrs, web
 
 from tollgate.base.errors import Overloaded, Unavailable
 from tollgate.coordinator.http.bundles import Asked, Bundles
-from tollgate.coordinator.http.lane import Lane
+from tollgate.coordinator.http.limits import Lane
 from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.leader import Leader
@@ -31,9 +31,9 @@ ANSWER_SECONDS = 80.0
 MOST_PASSED_ON, MOST_WRITES = 2000, 1000
 # So many approvals are passed on at once and by themselves. Any more are gathered into bundles.
 MOST_ALONE = 16
-# In the leader's hands at once: a batch for each step of admission.
+# The leader takes so many at once, which is a batch for each step of admission.
 MOST_APPROVALS = 3000
-# In each of those lines. A request that has stood in both still has time to be served, so no work is wasted.
+# A request that has waited this long in both lines still has time to be served, so no work is wasted.
 LONGEST_WAIT_SECONDS = 30.0
 TOO_MANY = "the gate has more requests in hand than it can take now: send this one again shortly"
 _NOT_FORWARDED = {

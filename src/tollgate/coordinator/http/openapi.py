@@ -6,8 +6,16 @@ from typing import Any, Literal, NamedTuple
 
 import msgspec
 
-from tollgate.api.gates import Gates
-from tollgate.api.schemas import Error, Me, Session, SessionRequest, SignInRequest, SignInStart, SignInWays
+from tollgate.api.schemas import (
+    Error,
+    Gates,
+    Me,
+    Session,
+    SessionRequest,
+    SignInRequest,
+    SignInStart,
+    SignInWays,
+)
 from tollgate.coordinator.http.routes import READ, ROUTES, Parameters
 from tollgate.forge.interface import WEBHOOKS
 

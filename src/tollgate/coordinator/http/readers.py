@@ -9,7 +9,7 @@ from tollgate.api.schemas import Status, Workers
 from tollgate.base.config import Config
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.http.forwarding import Forwarder, OnLeader
-from tollgate.coordinator.http.read_budget import Budget, lane_for_reads
+from tollgate.coordinator.http.limits import Budget, lane_for_reads
 from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.http.routes import (
     Page,
@@ -25,7 +25,7 @@ from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.leader import Leader
 from tollgate.coordinator.service.overview import Overview
 from tollgate.dashboard.routes import CROWDED
-from tollgate.runtime.shared_reads import SharedReads
+from tollgate.runtime.tasks import SharedReads
 
 # A standby's copy may come from the leader's, so an overview is at most twice as old.
 OVERVIEW_SECONDS = 0.5

@@ -25,7 +25,7 @@ ADMIN: tuple[Right, ...] = ("admin",)
 
 
 class Parameters(Struct, frozen=True, forbid_unknown_fields=True):
-    """From the path and the query."""
+    """A request's parameters come from its path and its query."""
 
 
 class Id(Parameters, frozen=True):

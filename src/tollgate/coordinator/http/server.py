@@ -9,29 +9,32 @@ from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from tollgate.api.schemas import CheckReport
-from tollgate.base.errors import ClassFull, NotFound, TollgateError, Unavailable
-from tollgate.base.validation import explain
+from tollgate.base.errors import ClassFull, NotFound, TollgateError, Unavailable, explain
 from tollgate.coordinator.http.bundles import BUNDLE_PATH, Bundles, serve_bundle
 from tollgate.coordinator.http.callers import Callers
 from tollgate.coordinator.http.forwarding import APPROVAL, FORWARDED, Forwarder
+from tollgate.coordinator.http.limits import RefusalPace
 from tollgate.coordinator.http.openapi import openapi
 from tollgate.coordinator.http.readers import Readers
-from tollgate.coordinator.http.refusal_pace import RefusalPace
 from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.http.routes import ROUTES, Created, Index, Route
-from tollgate.coordinator.leadership.connectivity import REACH_PATH, why_unfit
 from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.election import Election
-from tollgate.coordinator.leadership.health import ask_health
 from tollgate.coordinator.leadership.leader import Leader
-from tollgate.coordinator.leadership.merge_trial import MERGE_TRIAL_PATH, try_merge
-from tollgate.coordinator.leadership.push_trial import TRIAL_PATH, try_as_standby
-from tollgate.coordinator.restore.last_seen import LastSeen
-from tollgate.coordinator.restore.peer_sightings import SIGHTING_PATH
+from tollgate.coordinator.leadership.standbys import ask_health
+from tollgate.coordinator.leadership.stepping_down import (
+    MERGE_TRIAL_PATH,
+    PUSH_TRIAL_PATH,
+    REACH_PATH,
+    try_as_standby,
+    try_merge,
+    why_unfit,
+)
+from tollgate.coordinator.restore.last_seen import HIGH_WATER_PATH, LastSeen
 from tollgate.coordinator.service.late_requests import seen_in
 from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
-from tollgate.protocol.cell_status import padding_for
+from tollgate.protocol.connection import padding_for
 from tollgate.protocol.version import PROTOCOL, PROTOCOL_HEADER, protocol_in, require_protocol
 from tollgate.runtime.net import error_response, has_hung_up, json_errors, json_response
 from tollgate.store.interface import StoreUnavailable
@@ -65,8 +68,8 @@ class Api:
                 self.app.router.add_post(BUNDLE_PATH, functools.partial(serve_bundle, handle, context.tokens))
         self.app.router.add_get(REACH_PATH, self._reach)
         self.app.router.add_post(REACH_PATH, self._reach)
-        self.app.router.add_get(SIGHTING_PATH, self._sighting)
-        self.app.router.add_post(TRIAL_PATH, self._push_trial)
+        self.app.router.add_get(HIGH_WATER_PATH, self._high_water)
+        self.app.router.add_post(PUSH_TRIAL_PATH, self._push_trial)
         self.app.router.add_post(MERGE_TRIAL_PATH, self._merge_trial)
         self.app.router.add_get("/healthz", self._health)
         self.app.router.add_get("/metrics", self._metrics)
@@ -111,7 +114,8 @@ class Api:
 
         async def answer(leader: Leader) -> Reply:
             with contextlib.nullcontext() if is_read else leader.late_requests.serving(route.path, seen):
-                reply = await route.answer(leader.service, parameters, body, *[caller] * route.takes_caller)
+                arguments = (parameters, body, caller) if route.takes_caller else (parameters, body)
+                reply = await route.answer(leader.service, *arguments)
             status, reply = (201, reply.body) if isinstance(reply, Created) else (200, reply)
             return Reply(status, msgspec.json.encode(reply))
 
@@ -148,7 +152,7 @@ class Api:
         await self._context.mirror.fetch(msgspec.json.decode(await request.read() or b"[]", type=list[str]))
         return _passed()
 
-    async def _sighting(self, request: web.Request) -> web.Response:
+    async def _high_water(self, request: web.Request) -> web.Response:
         self._context.tokens.require(request.headers.get("Authorization"), "cluster")
         seen = LastSeen(self._context.folder).read(request.query.get("gate", ""))
         return json_response(seen)

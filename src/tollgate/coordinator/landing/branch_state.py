@@ -6,16 +6,17 @@ from enum import Enum, auto
 class BranchState(Enum):
     # The store has yet to be compared with the origin.
     COMPARING = auto()
-    # The same, but the store is known to be an older copy, or is about to take over from another gate.
+    # It has yet to be compared, but is known to be an older copy, or is about to take over from another gate.
     BEHIND = auto()
     # Another gate holds the branch, or the store is another branch's.
     REFUSED = auto()
-    # An older copy in a dry run. It stays as it is, and only answers questions.
+    # The store is an older copy, in a dry run. It stays as it is, and only answers questions.
     LOOKING = auto()
     # The store is up to date. The fence is being moved, and the pins adopted.
     TAKING = auto()
-    # The same for an older copy, which also gets its lost records back from the origin.
+    # An older copy does the same, and also gets its lost records back from the origin.
     CATCHING_UP = auto()
+    # The fence is this leader's, so it may land and fail changes.
     HOLDING = auto()
     # The fence must be moved again: someone deleted it, or a landing got no answer.
     RETAKING = auto()
@@ -34,7 +35,7 @@ NEXT: dict[BranchState, set[BranchState]] = {
     _B.RETAKING: {_B.HOLDING},
 }
 UNCOMPARED = {_B.COMPARING, _B.BEHIND, _B.REFUSED}
-# The state is known not to be older than the origin, or is asked as a backup.
+# In these, the store is known not to be older than the origin, or is being read as a backup.
 ANSWERING = {_B.HOLDING, _B.RETAKING, _B.LOOKING}
-# Nothing suggests that it is older. `Takeover.may_answer` says when that is enough in an outage.
+# In these, nothing suggests that it is older. `Takeover.may_answer` says when that is enough in an outage.
 NOT_IN_DOUBT = {_B.COMPARING, _B.TAKING}

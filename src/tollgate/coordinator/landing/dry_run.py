@@ -14,7 +14,7 @@ from tollgate.coordinator.restore.recovery import Trace
 from tollgate.coordinator.restore.standing import Foreign
 from tollgate.coordinator.storage.kept_commits import DryRunCommits
 from tollgate.core.model import Approval, Pause
-from tollgate.core.pauses import MAIN_IN_DOUBT
+from tollgate.core.pausing.pauses import MAIN_MAY_HAVE_MOVED
 from tollgate.core.records import Record
 from tollgate.git.origin.pins import OtherKey
 from tollgate.packs.publish.fork_lfs import ForkLfs
@@ -112,7 +112,7 @@ class DryRunTakeover(Takeover):
             return
         await self._release_orders()
         if await self._is_copy_of_live_gate():
-            self._engine.submit(lambda gate, _: gate.pauses.end(*MAIN_IN_DOUBT))
+            self._engine.submit(lambda gate, _: gate.pauses.end(*MAIN_MAY_HAVE_MOVED))
             self._engine.submit(lambda gate, _: gate.pauses.begin(Pause("backup")))
             self._move_to(BranchState.LOOKING)
             return

@@ -13,8 +13,7 @@ from msgspec.structs import replace
 
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.model import Change
-from tollgate.core.owners import owners_on_record
+from tollgate.core.model import Change, owners_on_record
 from tollgate.core.records import Paused
 from tollgate.core.requests import LandingUnderWay, Requests
 from tollgate.store.backend import BATCH_BYTES

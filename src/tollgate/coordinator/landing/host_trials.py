@@ -10,8 +10,8 @@ from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.gate import Gate
+from tollgate.core.landing.refusals import HostTrial
 from tollgate.core.model import Step
-from tollgate.core.refusals import HostTrial
 from tollgate.git.commits import LandingStep
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.host_check import HostCheck, with_remedy

@@ -1,12 +1,15 @@
-"""The leader's one conversation with the origin: watch main, push landings, clean up after endings."""
+"""The leader's one conversation with the origin: it watches main, pushes landings and sends endings.
+
+It works in *turns*, one at a time. Under `repo.pushes_per_minute`, each push also waits for the *pace*.
+"""
 
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from functools import partial
 from itertools import pairwise
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import structlog
 
@@ -19,9 +22,9 @@ from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core import rules
 from tollgate.core.gate import Gate
-from tollgate.core.limits import MOST_FORCED_OFF
-from tollgate.core.model import Change, Landing, Pause
+from tollgate.core.model import MOST_FORCED_OFF, Build, Change, Landing, Pause
 from tollgate.git.mirror.lost import Lost, ends_of_lost, still_lost
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.host_check import with_remedy
@@ -29,12 +32,11 @@ from tollgate.git.origin.origin import Fenced, LandingStep, MainMoved, Origin, P
 from tollgate.git.origin.replicas import Lagging
 from tollgate.packs.publish.added_content import AddedContent
 from tollgate.runtime.idleness import stretched
-from tollgate.runtime.notifier import Notifier
-from tollgate.runtime.tasks import race
+from tollgate.runtime.tasks import Notifier, race
 
 log = structlog.get_logger()
 
-# An approval always looks at main first.
+# An idle gate can poll this seldom, since an approval always looks at main first.
 IDLE_POLL_SECONDS = 30.0
 RETRY_SECONDS = 0.5
 REFUSED_SECONDS = 10.0
@@ -46,8 +48,16 @@ GIVE_WAY_SECONDS = 1.0
 
 T = TypeVar("T")
 
-# Asked just before each push to main. After a no, it holds the changes back until it would say yes.
-LandingCheck = Callable[[Sequence[Change]], Coroutine[Any, Any, bool]]
+# These are asked just before each push to main. After a no, each keeps the gate from proposing the same.
+PassCheck = Callable[[Sequence[Build]], Awaitable[bool]]
+ForgeCheck = Callable[[Sequence[Change]], Awaitable[bool]]
+NOT_CLEARED = "the forge did not clear every pull request in it"
+
+
+class _Objection(NamedTuple):
+    why: str
+    # If a server has lost content, these are the tree that adds it, and the candidate to build again.
+    lacking: tuple[str, int] | None = None
 
 
 class Lander:
@@ -62,22 +72,24 @@ class Lander:
         pins: QueuePins,
         due: asyncio.Event,
         added: AddedContent,
-        may_land: LandingCheck | None,
+        passes_stand: PassCheck | None,
+        may_land: ForgeCheck | None,
     ) -> None:
         self._repo, self._engine, self._state = repo, engine, engine.state
         self._mirror, self._origin, self._assembler, self._takeover = mirror, origin, assembler, takeover
-        self._pins, self._added, self._may_land = pins, added, may_land
-        # Held while approvals are compared with main, so that none slips past a move of it.
+        self._pins, self._added = pins, added
+        self._passes_stand, self._may_land = passes_stand, may_land
+        # The lock is held while approvals are compared with main, so that none slips past a move of it.
         self.main_lock = asyncio.Lock()
-        # Notified when the outcome of a push becomes known.
+        # It is notified when the outcome of a push becomes known.
         self.outcome_known = Notifier()
-        # Set for a turn that must not wait for the next poll.
+        # It is set when a turn must not wait for the next poll.
         self._due = due
-        # The latest landing whose intent is stored, and whether its push has begun.
+        # This is the latest landing whose intent is stored. The flag says whether its push has begun.
         self._to_push: Landing | None = None
         self._is_landing = False
         self._is_asking_others = False
-        # Whether requests had the last turn that a landing wanted. They must not starve it.
+        # It is set if requests had the last turn that a landing wanted, since they must not starve it.
         self._gave_way = False
         self._intended_index = 0
         # A landing counts as a read, since it succeeds only on the main that the gate knows.
@@ -91,13 +103,13 @@ class Lander:
 
     @property
     def is_stuck(self) -> bool:
-        """A cut that drops packets gives no error until git's long timeout."""
+        """Whether a turn is overdue. A cut that drops packets gives no error until git's long timeout."""
         usual = self._repo.poll_seconds + PACED_TURNS * self._mirror.pace.turn_seconds
         return not self._is_asking_others and time.monotonic() - self._turn_began > usual + STUCK_SECONDS
 
     @property
     def is_pushing(self) -> bool:
-        """A landing, to a host that took the last push. Git's timeout ends that."""
+        """Whether a landing is on its way to a host that took the last push. Git's timeout ends that."""
         return self._is_landing and not self._origin.failed_pushes
 
     @property
@@ -105,18 +117,20 @@ class Lander:
         return self._pins.outbox.has_unconfirmed_request and self._pins.needs_push
 
     def push(self, landing: Landing) -> None:
+        """Has the next turn push this landing, whose intent is stored."""
         self._to_push, self._intended_index = landing, self._state.index
         self._due.set()
 
     def read_main(self) -> None:
+        """Asks for a turn, since each reads main or lands on it."""
         self._due.set()
 
     def call_off_landing(self, why: str = "a request came before its push") -> bool:
-        """A landing that only waits for its turn must not hold up a request. It is proposed again."""
+        """Cancels a landing that only waits for its turn, so that a request can go first."""
         if not (self._state.landing and self._holds_branch) or self._is_landing:
             return False
         self._engine.submit(Gate.not_landed, why)
-        self._settled(reread=False)
+        self._announce_outcome(reread=False)
         return True
 
     async def run(self) -> None:
@@ -151,9 +165,10 @@ class Lander:
         return "the work with the origin"
 
     async def _turn(self) -> None:
+        """Takes hold of the branch if it must. Then each turn lands, or else reads main and sends endings."""
         if not self._holds_branch:
             await self._takeover.run(self._read)
-            self._settled(reread=False)
+            self._announce_outcome(reread=False)
             return
         is_urgent = self._to_push or (self._pins.outbox.is_awaited and self._pins.needs_push)
         if is_urgent and await self._push():
@@ -219,14 +234,15 @@ class Lander:
         return await still_lost(self._mirror, self._state.forced_off, self._assembler.require_main(), after)
 
     async def _read(self, compared: str | None = None, *, follows_a_move: bool = True) -> None:
-        """`compared` is a later main than the state's, up to which every forced push is on record."""
+        """Tells the gate of main. Each forced push up to `compared`, a later main, is on record already."""
         self._reads += 1
         main = await self._origin.read_main(self._engine.mark)
         if main.commit == self._state.main:
             self._report(main, [], [])
             return
         if not follows_a_move:
-            # That takes `main_lock`, whose holder may be waiting for the caller's turn.
+            # Following the move takes `main_lock`, whose holder may be waiting for the push that the caller
+            # is about to make. So the next turn does it.
             self._due.set()
             return
         async with self.main_lock:
@@ -247,12 +263,12 @@ class Lander:
                 self._pins.sweep_soon()
 
     async def _report_in_turns(self, main: Main, arrived: list[int]) -> None:
-        """Thousands at once would outlast the lease. Nothing is decided meanwhile."""
+        """Tells of the changes that have arrived on main. Thousands at once would outlast the lease."""
         began = time.monotonic()
         for id in arrived:
             self._engine.submit(Gate.arrived, main.commit, id)
             if time.monotonic() - began > ARRIVALS_SECONDS:
-                self._engine.submit(lambda gate, _: gate.doubt_main())
+                self._engine.submit(lambda gate, _: gate.main_may_have_moved())
                 await self._engine.stored()
                 began = time.monotonic()
 
@@ -269,21 +285,18 @@ class Lander:
         self._main_heard.notify()
 
     async def _land(self, landing: Landing) -> None:
+        """Merges the landing again, checks it and pushes it. The gate hears only a certain outcome."""
         state, submit = self._state, self._engine.submit
         try:
             steps = await self._steps(landing)
         except TollgateError as error:
             submit(Gate.not_landed, str(error))
-            self._settled(reread=True)
+            self._announce_outcome(reread=True)
             await self._check_trees(landing)
             return
         try:
             pins, parcel, keeping = await self._pins.cleanup(landing)
-            if not (await self._has_its_content(landing) and await self._is_cleared(landing)):
-                return
-            if self._has_a_late_pass(landing):
-                submit(Gate.not_landed, "a change that it would have failed has passed after all")
-                self._settled(reread=False)
+            if not await self._may_push(landing):
                 return
             self._reads += 1
             own_endings = partial(self._pins.outbox.foresee, landing)
@@ -294,7 +307,7 @@ class Lander:
             raise
         except PushRefused as refusal:
             submit(Gate.not_landed, with_remedy(refusal), refused=not isinstance(refusal, MainMoved))
-            self._settled(reread=isinstance(refusal, MainMoved))
+            self._announce_outcome(reread=isinstance(refusal, MainMoved))
         except Unavailable as error:
             # It may yet happen. Moving the fence settles that, just as for a new leader.
             self._takeover.push_got_no_answer(landing, error)
@@ -303,15 +316,60 @@ class Lander:
             submit(Gate.landed, commits)
             self._pins.outbox.landed(parcel)
             self._heed(main)
-            self._settled(reread=main.commit != state.main)
+            self._announce_outcome(reread=main.commit != state.main)
 
-    def _has_a_late_pass(self, landing: Landing) -> bool:
-        state = self._state
-        failed = (state.builds[each.build] for sequel in landing.sequels for each in sequel.rejections)
-        return any(state.passed(state.candidates[each.candidate]) for each in failed)
+    async def _may_push(self, landing: Landing) -> bool:
+        """The last checks before a push: three questions to other servers, and then one rule of the core's.
+
+        If it returns False, the landing has been called off, by a check or by a request that came meanwhile.
+        """
+        checks = [self._check_content]
+        if self._passes_stand:
+            checks.append(partial(self._check_passes, self._passes_stand))
+        if self._may_land:
+            checks.append(partial(self._check_pull_requests, self._may_land))
+        for check in checks:
+            objection = await self._ask_others(landing, check(landing))
+            if landing != self._state.landing:
+                return False
+            if objection:
+                self._give_up(objection)
+                return False
+        if rules.has_late_pass(self._state, landing):
+            self._give_up(_Objection("a change that it would have failed has passed after all"))
+            return False
+        return True
+
+    async def _check_content(self, landing: Landing) -> _Objection | None:
+        """Other servers must still have the LFS files and the submodules' commits that each tree adds."""
+        builds = {step.tree: self._state.builds[step.build] for step in reversed(landing.all_steps)}
+        trees = [self._state.root.tree or "", *(step.tree for step in landing.all_steps)]
+        if dropped := await self._added.first_unconfirmed(list(pairwise(trees))):
+            tree, why = dropped
+            return _Objection(why, (tree, builds[tree].candidate))
+        return None
+
+    async def _check_passes(self, all_stand: PassCheck, landing: Landing) -> _Objection | None:
+        """A team's own CI must not have contradicted any of the passes since."""
+        passes = [self._state.builds[step.build] for step in landing.all_steps]
+        return None if await all_stand(passes) else _Objection(NOT_CLEARED)
+
+    async def _check_pull_requests(self, may_land: ForgeCheck, landing: Landing) -> _Objection | None:
+        """The forge must still allow each pull request to merge."""
+        changes = [self._state.changes[id] for step in landing.all_steps for id in step.changes]
+        return None if await may_land(changes) else _Objection(NOT_CLEARED)
+
+    def _give_up(self, objection: _Objection) -> None:
+        if objection.lacking:
+            tree, candidate = objection.lacking
+            self._added.forget(tree)
+            self._engine.submit(Gate.content_dropped, candidate, objection.why)
+        else:
+            self._engine.submit(Gate.not_landed, objection.why)
+        self._announce_outcome(reread=False)
 
     async def _ask_others(self, landing: Landing, question: Coroutine[Any, Any, T]) -> T | None:
-        """Nothing has been pushed yet, so a request may call the landing off. Then there is no answer."""
+        """The answer, or None if a request has called the landing off, as it may until the push."""
         self._is_asking_others, self._is_landing = True, False
         try:
             return await race(question, self._until_called_off(landing))
@@ -328,28 +386,6 @@ class Lander:
                 if self._holds_up_a_request:
                     self.call_off_landing()
 
-    async def _has_its_content(self, landing: Landing) -> bool:
-        """Unless its servers confirm what a tree adds, the tree is built again to find the fault."""
-        builds = {step.tree: self._state.builds[step.build] for step in reversed(landing.all_steps)}
-        trees = [self._state.root.tree or "", *(step.tree for step in landing.all_steps)]
-        dropped = await self._ask_others(landing, self._added.first_unconfirmed(list(pairwise(trees))))
-        if dropped and landing == self._state.landing:
-            tree, why = dropped
-            self._added.forget(tree)
-            self._engine.submit(Gate.content_dropped, builds[tree].candidate, why)
-            self._settled(reread=False)
-        return landing == self._state.landing
-
-    async def _is_cleared(self, landing: Landing) -> bool:
-        if not self._may_land:
-            return True
-        changes = [self._state.changes[id] for step in landing.all_steps for id in step.changes]
-        may_land = await self._ask_others(landing, self._may_land(changes))
-        if landing == self._state.landing and not may_land:
-            self._engine.submit(Gate.not_landed, "the forge did not clear every pull request in it")
-            self._settled(reread=False)
-        return landing == self._state.landing
-
     async def _steps(self, landing: Landing) -> list[LandingStep]:
         state, steps = self._state, []
         for step in landing.all_steps:
@@ -363,9 +399,10 @@ class Lander:
         for step in landing.all_steps:
             await self._assembler.tree_of(self._state.builds[step.build].candidate)
 
-    def _settled(self, *, reread: bool) -> None:
+    def _announce_outcome(self, *, reread: bool) -> None:
+        """Wakes those who wait for a landing. With `reread`, nothing is decided until main is read."""
         if reread:
-            self._engine.submit(lambda gate, _: gate.doubt_main())
+            self._engine.submit(lambda gate, _: gate.main_may_have_moved())
             self._due.set()
         self.outcome_known.notify()
         self._main_heard.notify()

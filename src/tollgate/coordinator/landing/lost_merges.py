@@ -11,18 +11,18 @@ from collections.abc import Awaitable, Callable, Sequence
 import structlog
 
 from tollgate.base.errors import Unavailable
-from tollgate.coordinator.landing.stray_landings import pause_for_strays
+from tollgate.coordinator.restore.lineage import is_cherry_picked
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core import records as r
-from tollgate.core.id_lists import listed
-from tollgate.core.limits import MOST_OFF_MAIN
-from tollgate.core.model import Change
+from tollgate.core.explain.id_lists import listed
+from tollgate.core.model import MOST_OFF_MAIN, Change
+from tollgate.core.records import Paused
 from tollgate.git.mirror.lost import MOST_LOST
 from tollgate.git.mirror.mirror import LOST, Main, Mirror
+from tollgate.git.origin.landings import Vouch
 from tollgate.git.origin.origin import Origin, PushRefused
 from tollgate.git.origin.push import push
-from tollgate.git.origin.relinking import Vouch
 
 log = structlog.get_logger()
 
@@ -192,7 +192,7 @@ def _landed_in_its_turn(change: Change) -> bool:
 
 
 def _named(ids: Sequence[int]) -> str:
-    return f"change{'s' * (len(ids) > 1)} {listed(ids)}"
+    return f"{'changes' if len(ids) > 1 else 'change'} {listed(ids)}"
 
 
 def _pause_reason(lost: Sequence[Change], tip: str, ref: str | None) -> str:
@@ -203,3 +203,33 @@ def _pause_reason(lost: Sequence[Change], tip: str, ref: str | None) -> str:
         f"the git host has lost the merges of {_named([each.id for each in lost])}, and the gate can't put"
         f" them back. {remedy}, or approve their commits again with new keys. Then resume."
     )
+
+
+async def pause_for_strays(
+    engine: Engine, archive: Archive, mirror: Mirror, origin: Origin, main: Main
+) -> None:
+    """A git host that returns to its primary may bring back a landing that the gate took for lost.
+
+    This pauses the gate if such a landing has a change that has been withdrawn or has failed since.
+    """
+    state = engine.state
+    if not state.main:
+        return
+    landed = {
+        (change.id, change.commit)
+        for each in await origin.landed_since(state.main, main)
+        if not is_cherry_picked(mirror, each)
+        for change in each.changes
+    }
+    known = await archive.changes(sorted({id for id, _ in landed}))
+    ids = [
+        each.id
+        for each in known
+        if each.state in ("withdrawn", "failed") and (each.id, each.commit) in landed
+    ]
+    reason = (
+        f"the git host has brought back a push that it had lost, so main holds {_named(ids)},"
+        " which ended without merging. Undo that work, unless it may stay. Then resume."
+    )
+    if ids and all(each.detail != reason for each in state.pauses):
+        engine.submit(lambda gate, now: gate.write(Paused(now, reason, lost_merges=True, replaces=False)))

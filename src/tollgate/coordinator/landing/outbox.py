@@ -9,8 +9,8 @@ from typing import NamedTuple, NoReturn
 import structlog
 
 from tollgate.base.errors import Unavailable
-from tollgate.coordinator.restore.endings import ending_of, endings_of_push
-from tollgate.coordinator.restore.orders import lack_something, orders_of
+from tollgate.coordinator.restore.admin_commands import lack_something, orders_of
+from tollgate.coordinator.restore.restore_notes import ending_of, endings_of_push
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.appeals.pending import with_dependents
@@ -29,9 +29,9 @@ from tollgate.core.records import (
 )
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.endings import ended_ids
-from tollgate.git.origin.fence import Fence, Orders
+from tollgate.git.origin.fence import AdminCommands, Fence
 from tollgate.git.origin.origin import Origin
-from tollgate.runtime.notifier import Notifier
+from tollgate.runtime.tasks import Notifier
 
 log = structlog.get_logger()
 
@@ -49,7 +49,7 @@ class Parcel(NamedTuple):
     """What one fenced push takes along. All of it is in the store already."""
 
     endings: list[Ending]
-    orders: Orders | None
+    orders: AdminCommands | None
 
 
 class Outbox:
@@ -58,22 +58,22 @@ class Outbox:
     ) -> None:
         self._engine, self._state, self._archive = engine, engine.state, archive
         self._mirror, self._origin = mirror, origin
-        # Endings that may have been shown, and must be written once more. `State.unsaved` has the others.
+        # These endings may have been shown, and must be written once more. `State.unsaved` has the others.
         self._again: set[int] = set()
-        # The changes that were revised since the last parcel was made.
+        # These changes were revised since the last parcel was made.
         self._revised: set[int] = set()
-        # By change, what the last landing's push said of it.
+        # Each change of the last landing maps to what that push said of it.
         self._foreseen: dict[int, Ending] = {}
-        # The withdrawn changes whose ending this leader has seen the origin take.
+        # This leader has seen the origin take the endings of these withdrawn changes.
         self._saved_withdrawals: set[int] = set()
-        self._saved_orders = Orders(0)
-        # Whether the origin is known to have every earlier ending. If not, `run` looks.
+        self._saved_orders = AdminCommands(0)
+        # It is set if the origin is known to have every earlier ending. If not, `run` looks.
         self._is_whole = False
         self._must_look = asyncio.Event()
         self._saved = Notifier()
         self._waiting = self._requests = 0
         self._most_endings = ENDINGS_A_PUSH
-        # Set when an answer has waited in vain. No read waits until a push has got through again.
+        # It is set when an answer has waited in vain. No read then waits until a push has got through.
         self._overdue = False
         self._lander_is_due = lander_is_due
 
@@ -92,7 +92,7 @@ class Outbox:
 
     @property
     def is_awaited(self) -> bool:
-        """By an answer."""
+        """Whether an answer waits for the next push."""
         return self._waiting > 0
 
     @property
@@ -134,7 +134,7 @@ class Outbox:
 
     def fence_taken(self, fence: Fence) -> None:
         """It may be an older one than the gate last wrote, or one from before an upgrade or a dry run."""
-        self._saved_orders = fence.orders or Orders(0)
+        self._saved_orders = fence.orders or AdminCommands(0)
         # The last push may not be on record.
         latest = [fence.endings, *self._mirror.objects.parents_of(fence.endings)] if fence.endings else []
         self._is_whole = self._state.newest_endings in latest
@@ -191,6 +191,7 @@ class Outbox:
             await asyncio.sleep(0)
 
     async def parcel(self) -> Parcel:
+        """Gathers what the next push takes along. Endings that nobody may be told of yet come first."""
         state = self._state
         self._revised.clear()
         ids = heapq.nsmallest(
@@ -219,6 +220,7 @@ class Outbox:
         self.delivered(parcel._replace(endings=[*parcel.endings, *self._foreseen.values()]))
 
     def delivered(self, parcel: Parcel) -> None:
+        """The origin has taken the parcel, so its endings may be shown."""
         for saved in (ending.change for ending in parcel.endings):
             self._again.discard(saved.id)
             if saved.id in self._revised:

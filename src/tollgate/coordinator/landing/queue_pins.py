@@ -43,7 +43,7 @@ class QueuePins:
     ) -> None:
         self._engine, self._state, self.outbox, self._kept = engine, engine.state, outbox, kept
         self._origin, self._failed = origin, FailedTrees(engine.state, mirror, origin.failed)
-        # The pins of approvals that are about to be recorded.
+        # These are the pins of approvals that are about to be recorded.
         self._arriving: set[str] = set()
         self._retry_at = self._unpin_at = 0.0
         self._pins_a_push: int | None = None
@@ -72,7 +72,7 @@ class QueuePins:
                 raise Unavailable(f"the origin has yet to take the ending of change {earlier.id}: try again")
 
     async def adopt(self, pins: Iterable[Pin]) -> None:
-        """At a takeover, with the origin's pins."""
+        """A new leader calls this with the origin's pins, to send whatever the last one may not have."""
         self.outbox.write_again(pin.approval.id for pin in pins)
         # The last leader may have gone before the origin took these withdrawals and confirmations.
         self.outbox.write_again(id for id in self._state.appeals if self._state.changes[id].is_called_off)
@@ -162,7 +162,7 @@ class QueuePins:
         return Cleanup([pin.name for pin in pins], parcel, self._failed.keeping(pins, landing))
 
     async def clean_up(self) -> None:
-        """In a push of its own."""
+        """Sends the endings and drops the spare pins, in a push that lands nothing."""
         pins, parcel, keeping = await self.cleanup()
         try:
             unpinned = await self._origin.unpin(self._engine.mark, pins, *parcel, keeping)

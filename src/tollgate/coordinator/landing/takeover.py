@@ -1,6 +1,16 @@
 """Takes hold of the branch, and brings the state into line with the origin.
 
-It runs at the start of a term, after a landing with no answer, and when the fence was deleted or set back.
+A new leader has loaded the state from the store, and made a `Gate`, which adopts the running builds.
+Nothing lands or fails until `Takeover.run` has taken these steps:
+
+1. `_compare` reads the origin's fence and pins, and `classify` says how the store stands beside them. It
+   is mostly current. For an old backup, a restore begins. If another gate holds the branch, an admin decides.
+2. `_take_fence` moves the fence. Each landing moves it too, so no push of an earlier leader can succeed now.
+3. `_settle_landing` finds out whether the last leader's push happened, which the old fence tells.
+4. `_adopt` queues what that leader pinned and did not record. After a restore, it reads back what was lost.
+5. Main is read, so that the gate may build and decide, and the branch is `HOLDING`.
+
+Steps 2 to 5 run again after a landing with no answer, and when the fence was deleted or set back.
 """
 
 import asyncio
@@ -32,11 +42,12 @@ from tollgate.git.origin.origin import Fenced, FenceLost, Origin
 from tollgate.git.origin.pins import Pin
 from tollgate.git.origin.replicas import Lagging
 from tollgate.migrate.format_1 import Format1Upgrade
-from tollgate.runtime.notifier import Notifier
+from tollgate.runtime.tasks import Notifier
 from tollgate.store.interface import RESTORED_KEY, RestoreMark, Store, Term
 
-# An archive row. The last comparison with the origin ended in a refusal.
+# The store has this row if the last comparison with the origin ended in a refusal.
 REFUSED_KEY = "refused"
+TOLD_BY_ORIGIN = "after a restore, the origin tells how its changes ended"
 
 
 class EpochTooLow(Fenced):
@@ -63,7 +74,7 @@ class Takeover:
         may_be_first: bool,
         may_be_copy: bool,
     ) -> None:
-        """See `Comparison` for the last two."""
+        """`Comparison` explains `may_be_first` and `may_be_copy`."""
         self._store, self._term, self._origin, self._pins = store, term, origin, pins
         self._engine, self._state, self._repo, self._identity = engine, engine.state, mirror.repo, identity
         self._format_1 = Format1Upgrade(engine, mirror, identity, last_epoch)
@@ -90,11 +101,11 @@ class Takeover:
         self._changed, self.loaded = Notifier(), asyncio.Event()
         self._asked_to_take_over = self._fence_was_missing = self._fence_was_lost = False
         self._must_move_fence, self._was_refused = True, False
-        # By landing, for the last push of this leader that got no answer.
+        # The last push of this leader that got no answer is here, by its landing, with its error.
         self._push_troubles: dict[str, str] = {}
-        # Whose fence this leader may replace, besides its own.
+        # This leader may replace that owner's fence, besides its own.
         self._replacing: Owner | None = None
-        # The holder that this leader was last refused for. A take-over replaces no other.
+        # This leader was last refused because of this holder. A take-over replaces no other.
         self._refused_for: Owner | None = None
         self._is_unconfirmed = self._looks_current = self._has_adopted = self._lacked_pins = False
         self._refusal: Foreign | Refused | None = None
@@ -137,7 +148,7 @@ class Takeover:
         return bool(holder and holder.gate != self._identity.owner.gate and not self._lineage.has_own_ids)
 
     async def hold(self, order: HeldOrder) -> bool:
-        """For a leader that may not answer yet. Returns whether the order holds up all landings."""
+        """Keeps an order that came before this leader may answer. Returns whether it stops landings."""
         if self._branch is BranchState.REFUSED or not self._held.takes_more:
             return False
         self._held.add(order)
@@ -161,12 +172,12 @@ class Takeover:
             await self._changed.wait()
 
     async def until_compared(self) -> None:
-        """Or until that has failed."""
+        """Waits until the store has been compared with the origin, or that has failed."""
         while not (self.trusts_store or self.refusal or self._engine.view.pauses.find("origin")):
             await self._changed.wait()
 
     async def until_known_to_be_no_backup(self) -> None:
-        """One that is only looked at must not dial the live gate's cells."""
+        """A backup that is only looked at must not dial the live gate's cells, so the pool waits for this."""
         while self._branch in (BranchState.BEHIND, BranchState.REFUSED):
             await self._changed.wait()
 
@@ -177,7 +188,7 @@ class Takeover:
         self._changed.notify()
 
     async def load(self) -> None:
-        """Call before the term stores any record."""
+        """Reads what the store alone can tell. Call it before the term stores any record."""
         await self._unfinished.begin()
         self._was_refused = bool((await self._store.get([REFUSED_KEY]))[0])
         if self._was_refused or await self._comparison.is_restored():
@@ -187,21 +198,20 @@ class Takeover:
             await (self._format_1.begin() if self._comparison.last_index else new_gate(self._repo.branch))
         if not self._identity.repository:
             await self._identity.move_to(repository_of(self._repo.url), is_assumed=self._lineage.has_own_ids)
-        self._looks_current = self._agrees_with_last_fetch() and not self._comparison.has_seen_more
+        self._looks_current = self._comparison.agrees_with_last_fetch() and not self._comparison.has_seen_more
         if mark := await self._comparison.mark():
             self._is_unconfirmed = mark.may_replace is None and mark.overwrote is None
         await self._held.load()
         self.loaded.set()
         self._changed.notify()
 
-    def _agrees_with_last_fetch(self) -> bool:
-        return self._comparison.agrees_with_last_fetch()
-
     def origin_failed(self, error: Unavailable) -> None:
         self._engine.submit(lambda gate, _: gate.origin_failed(str(error)))
         # By the time that the origin is back, a gate that the admin did not mean may hold the branch.
-        self._asked_to_take_over &= self._refused_for is not None
-        self._must_move_fence |= not isinstance(error, Lagging)
+        if self._refused_for is None:
+            self._asked_to_take_over = False
+        if not isinstance(error, Lagging):
+            self._must_move_fence = True
         if isinstance(error, FenceLost):
             self._fence_was_lost = True
             self.retake()
@@ -217,7 +227,7 @@ class Takeover:
         self.retake()
 
     def take_over(self) -> None:
-        """An admin says that the gate which holds the branch is gone."""
+        """This is `tollgate take-over`, and no failover: an admin says that the branch's holder is gone."""
         if self._branch is BranchState.REFUSED and isinstance(self._refusal, Refused):
             raise Conflict(self._refusal.obstacle)
         self._asked_to_take_over = self._branch in UNCOMPARED
@@ -241,7 +251,7 @@ class Takeover:
         self._move_to(BranchState.HOLDING)
 
     async def _take_fence(self) -> None:
-        # Compared again, the fence would show this leader's own marks.
+        # The store is compared only once, since this leader's own fence would hide what the origin had.
         if self._branch in UNCOMPARED:
             try:
                 await self._compare()
@@ -250,7 +260,8 @@ class Takeover:
                 raise
             await self._release_orders()
         await self._note_refusal()
-        self._fence_was_missing |= not await self._origin.has_fence()
+        if not await self._origin.has_fence():
+            self._fence_was_missing = True
         # A leader that has lost the store must not move the fence under its successor.
         await self._engine.stored()
         is_stale = self._state.stale_refs and self._state.known_below is not None
@@ -264,10 +275,10 @@ class Takeover:
             await self._store.put(self._term, {WAS_LIVE_KEY: b"1"})
         await self._pins.outbox.note_taken()
         if landing := self._state.landing:
-            await self._settle(landing, fence)
+            await self._settle_landing(landing, fence)
 
     async def _note_refusal(self) -> None:
-        """So that a gate which was replaced gives no answers in a term that can't reach the origin."""
+        """Stores a refusal, so that a gate which was replaced gives no answers while the origin is down."""
         if self._branch is BranchState.REFUSED and not self._was_refused:
             await self._store.put(self._term, {REFUSED_KEY: b"1"})
             self._was_refused = True
@@ -276,6 +287,7 @@ class Takeover:
             self._was_refused = False
 
     async def _compare(self) -> None:
+        """Finds out whether the store is current, a backup or another gate's, and may refuse to go on."""
         origin = self._origin
         pins, fence = await origin.read_pins(), await origin.last_fence()
         self._refuse_for(await self._lineage.other_branch(fence))
@@ -302,7 +314,7 @@ class Takeover:
             raise EpochTooLow(facts.refs.epoch)
         await self._identity.belong_to(self._repo.branch)
         if mark := await self._comparison.mark():
-            # Before the fence moves, which overwrites the ids that it knows of.
+            # This must come before the fence moves, since that overwrites the ids which the fence tells of.
             await self._skip_ids(await self._comparison.first_trace(fence, pins, mark))
         self._lacked_pins = bool(self._unrecorded(pins))
         self._move_to(BranchState.CATCHING_UP if await self._comparison.is_restored() else BranchState.TAKING)
@@ -321,7 +333,7 @@ class Takeover:
         raise Unavailable(refusal_in_words(refusal, self._repo.branch))
 
     async def _succeed_format_1(self) -> None:
-        """Its refs name no holder."""
+        """Takes over from a gate of format 1, whose refs name no holder."""
         self._refuse_for(self._lineage.other_gate())
         await self._succeed(Foreign(self._identity.owner))
 
@@ -331,10 +343,11 @@ class Takeover:
             await self._succeed(Foreign(self._identity.owner, is_copy=True, is_older=True))
 
     async def _succeed(self, foreign: Foreign) -> None:
-        """To take over from a gate is to become a restored copy of it."""
+        """Takes over from another gate if an admin has asked for that, by becoming a restored copy of it."""
         if foreign.is_older and not await self._comparison.mark():
             await self._note_restored()
-        self._asked_to_take_over &= self._refused_for in (None, foreign.holder)
+        if self._refused_for not in (None, foreign.holder):
+            self._asked_to_take_over = False
         self._refused_for = foreign.holder
         if not self._asked_to_take_over:
             self._refuse(foreign)
@@ -355,7 +368,7 @@ class Takeover:
         self._move_to(BranchState.BEHIND)
 
     async def _skip_ids(self, trace: Trace) -> None:
-        """Once for each restore, even if the backup was itself catching up."""
+        """Puts a restore on record, once for each, even if the backup was itself catching up."""
         if mark := await self._comparison.mark():
             await self._identity.become_copy_of(
                 self._identity.owner.gate, replaced_epoch=trace.fence.mark.epoch
@@ -365,17 +378,21 @@ class Takeover:
             await self._engine.stored()
             await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")
 
-    async def _settle(self, landing: Landing, fence: Fence) -> None:
+    async def _settle_landing(self, landing: Landing, fence: Fence) -> None:
+        """Tells the gate whether the last push happened. Now that the fence has moved, that is final."""
         is_named = fence.landing == landing.id
         commits = fence.commits if is_named else await self._found_on_main(landing)
-        if commits:
+        if self._state.selects_tests and self._state.known_below is not None:
+            # Trees may have failed while it was pushed, so it counts as a lost landing. See `core.diffs`.
+            self._engine.submit(Gate.not_landed, TOLD_BY_ORIGIN)
+        elif commits:
             pushed_at = await self._told_time(landing)
             self._engine.submit(lambda gate, now: gate.landed(pushed_at or now, commits))
             if is_named:
                 self._pins.outbox.were_in_push(landing.changes)
             self._pins.outbox.write_again(landing.changes)
         elif self._may_be_outdated(landing):
-            self._engine.submit(Gate.not_landed, "after a restore, the origin tells how its changes ended")
+            self._engine.submit(Gate.not_landed, TOLD_BY_ORIGIN)
         else:
             self._engine.submit(Gate.push_lost, self._push_troubles.get(landing.id))
 
@@ -386,11 +403,11 @@ class Takeover:
         return next((each.change.ended_at for each in endings if each.change.id == first), None)
 
     def _may_be_outdated(self, landing: Landing) -> bool:
-        """Lost records may have called it off, and landed the same builds without its rejections."""
+        """Whether lost records may have called it off, and landed the same builds without its rejections."""
         return bool(landing.sequels) and self._state.known_below is not None
 
     async def _found_on_main(self, landing: Landing) -> list[str]:
-        """The fence that told of it may have been deleted."""
+        """The landing's commits, if main has them all. The fence that told of them may have been deleted."""
         if self._may_be_outdated(landing):
             return []
         found = await self._origin.landed_since(landing.base, await self._origin.read_main())
@@ -406,11 +423,11 @@ class Takeover:
         )
 
     async def _adopt(self) -> str | None:
-        """Returns what `Recovery.catch_up` does."""
+        """Matches the queue to the origin's pins and endings. Returns what `Recovery.catch_up` does."""
         state, origin, compared = self._state, self._origin, None
         if state.known_below is None:
             await self._mend()
-        # Read again: an old leader could drop pins until the fence moved.
+        # The pins are read again, since an old leader could drop some until the fence moved.
         pins, fence = await origin.read_pins(), await origin.last_fence()
         if state.known_below is not None:
             pins_tell_all = self._format_1.origin_lacks_endings and not (
@@ -431,7 +448,8 @@ class Takeover:
             # The host may have been restored too, and to an earlier time.
             await self._mend()
         elif self._branch is BranchState.TAKING:
-            # Pinned, but not on record: nobody was told that it failed, and a backup would look the same.
+            # The last leader pinned these and did not record them. Nobody was told that they failed, and a
+            # backup would look the same, so they are queued.
             await self._recovery.approve(self._unrecorded(pins))
         if self._branch is BranchState.CATCHING_UP:
             await self.lost_merges.follow(await origin.read_main(), may_have_lost=True)

@@ -1,4 +1,4 @@
-"""How a leader is doing, for `status`, the metrics, and the choice whether to make way."""
+"""How a leader is doing, for `status`, the metrics, and the choice whether to step down."""
 
 import asyncio
 from collections.abc import Callable, Iterable
@@ -11,7 +11,7 @@ from tollgate.base.wording import naming
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.lost_merges import LostMerges
 from tollgate.coordinator.landing.outbox import Outbox
-from tollgate.coordinator.leadership.overload import LoopLoad
+from tollgate.coordinator.leadership.lease import LoopLoad
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.engine import Engine
@@ -44,8 +44,8 @@ class Condition:
     _other_notices: Callable[[], Iterable[str | None]]
     _forge_stall: Callable[[], str | None]
     host_check: HostCheck
-    # Completes a sentence about the leader. It leaves /healthz alone, since the leader serves all else.
-    handicap: str | None = field(default=None, init=False)
+    # This completes a sentence about the leader. It leaves /healthz alone, since the leader serves all else.
+    fetch_failure: str | None = field(default=None, init=False)
     load: LoopLoad = field(default_factory=LoopLoad, init=False)
     _host_problem: str | None = field(default=None, init=False)
 
@@ -73,7 +73,7 @@ class Condition:
         return self._disk.problem or (unreached if self._standbys.none_reaches_leader else None)
 
     def is_cut_off(self) -> bool:
-        """Whether it may be. An outage or a slow origin looks the same."""
+        """This is only a suspicion, since an outage or a slow origin looks the same."""
         if self._engine.trouble or self._mirror.push_trouble:
             return True
         lacks_origin = self._engine.view.pauses.find("origin", "main_unread")
@@ -86,12 +86,12 @@ class Condition:
 
     @property
     def stuck_commit(self) -> str | None:
-        """The first change's, while its builds can't be prepared."""
+        """Returns the first change's commit, while its builds can't be prepared."""
         trouble = self._assembler.front_trouble.lasting
         return self._engine.state.changes[trouble[0]].commit if trouble else None
 
     def readings(self, store_trouble: str | None) -> dict[str, float]:
-        """For `metrics.GAUGES`."""
+        """Returns the value of each of `metrics.GAUGES`."""
         engine, state = self._engine, self._engine.state
         return {
             "leader": 1,
@@ -125,7 +125,7 @@ class Condition:
         notices = [
             push_trouble and f"the leader can't push to the origin: {push_trouble}",
             self.own_problem and f"the leader {self.own_problem}",
-            self.handicap and f"the leader {self.handicap}",
+            self.fetch_failure and f"the leader {self.fetch_failure}",
             self._engine.write_times.notice,
             self._host_problem,
             self._outbox.notice,

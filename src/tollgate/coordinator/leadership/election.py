@@ -1,4 +1,4 @@
-"""Leads when the lease is free, and otherwise knows who does."""
+"""A coordinator's life: it stands by until the lease is free, leads until its term ends, and starts again."""
 
 import asyncio
 import contextlib
@@ -10,30 +10,28 @@ import structlog
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.coordinator.history.indexer import follow_as_standby
 from tollgate.coordinator.landing.takeover import EpochTooLow
-from tollgate.coordinator.leadership.connectivity import make_way
-from tollgate.coordinator.leadership.context import CoordinatorContext
-from tollgate.coordinator.leadership.handicap import make_way_for_commits
-from tollgate.coordinator.leadership.health import (
+from tollgate.coordinator.leadership.context import CoordinatorContext, mode_of
+from tollgate.coordinator.leadership.leader import Leader
+from tollgate.coordinator.leadership.lease import keep_lease
+from tollgate.coordinator.leadership.standbys import (
     IDLE_CHECK_SECONDS,
     MISSES_TO_REPORT,
     CoordinatorHealth,
     ask_health,
 )
-from tollgate.coordinator.leadership.leader import Leader
-from tollgate.coordinator.leadership.making_way import (
-    Stranded,
+from tollgate.coordinator.leadership.stepping_down import (
+    SteppingDown,
+    step_down_if_fetches_fail,
+    step_down_if_merges_fail,
+    step_down_if_pushes_fail,
+    step_down_if_unfit,
 )
-from tollgate.coordinator.leadership.merge_trial import make_way_for_merges
-from tollgate.coordinator.leadership.modes import mode_of
-from tollgate.coordinator.leadership.push_trial import make_way_for_pushes
 from tollgate.coordinator.merging.rehearsal import keep_rehearsing
 from tollgate.coordinator.storage.follower import Follower
 from tollgate.runtime.idleness import rest, stir, stretched
-from tollgate.runtime.notifier import Notifier
-from tollgate.runtime.places import Places
-from tollgate.runtime.tasks import race
+from tollgate.runtime.start_slots import StartSlots
+from tollgate.runtime.tasks import Notifier, race
 from tollgate.store.interface import StoreReplaced, StoreUnavailable, Term
-from tollgate.store.lease import keep_lease
 
 log = structlog.get_logger()
 
@@ -44,7 +42,7 @@ MARGIN_SECONDS = 0.005
 MIRROR_SECONDS, LONGEST_MIRROR_SECONDS, MIRROR_REST_FACTOR = 2.0, 10.0, 15
 IDLE_MIRROR_SECONDS = 300.0
 RESIGN_SECONDS = 1.0
-LOOK_SECONDS = 1.0
+HEALTH_SECONDS = 1.0
 # A leader says that the store is gone once it has renewed no lease for the length of so many.
 SILENT_LEASES = 2
 # A term that outlasts so many leases has been renewed in this store.
@@ -53,30 +51,31 @@ ELECTING = "a leader is being elected"
 
 
 class Election:
-    def __init__(self, context: CoordinatorContext, name: str, places: Places | None = None) -> None:
-        self._places, self._is_awaited, self._has_fetched = places or Places(), False, False
+    def __init__(self, context: CoordinatorContext, name: str, places: StartSlots | None = None) -> None:
+        self._start_slots, self._is_awaited, self._has_fetched = places or StartSlots(), False, False
         self._context, self._store, self.name = context, context.store, name
         self._url = context.config.cluster.coordinators[name]
         self._above_epoch, self._lease_seconds = 0, context.config.cluster.lease_seconds
-        # This process's own term, once it can answer.
+        # This is set while this process leads, from when it has loaded the state.
         self.leader: Leader | None = None
-        # Another coordinator's term.
+        # This is set while another coordinator leads.
         self.other: Term | None = None
         self.why_leaderless = ELECTING
-        # Notified when either of those changes.
+        # This is notified when `leader` or `other` changes.
         self.changed = Notifier()
         self.terms_ended = 0
-        # A copy's configuration may still list the live leader, so only the second rules out a copy.
+        # These tell a failover from a start on a copy of the store. A copy's configuration may still list the
+        # live leader, so only a lease that was seen to be renewed rules a copy out.
         self._has_seen_leader = self._has_seen_renewals = False
         self._term: Term | None = None
         self._renewed_at = 0.0
         self._follower = Follower(context.store)
-        # A standby's last look at the other's term: its answer, or None if it has stopped giving any.
-        self._looked: tuple[Term, CoordinatorHealth | None] | None = None
+        # A standby keeps the leader's last answer at /healthz, or None once that has stopped answering.
+        self._leader_health: tuple[Term, CoordinatorHealth | None] | None = None
 
     @property
     def store_trouble(self) -> str | None:
-        """Of a leader. An idle one writes nothing but its lease."""
+        """Says why a leader can't write. An idle one writes nothing but its lease, so that counts too."""
         overdue = time.monotonic() - self._renewed_at > SILENT_LEASES * self._lease_seconds
         trouble = self.leader.engine.trouble if self.leader else None
         return trouble or ("the store does not answer" if overdue else None)
@@ -90,11 +89,11 @@ class Election:
         return bool(self.other and self._follower.state()) or self.has_nothing_to_do()
 
     def hurry(self) -> None:
-        """Someone waits for a leader, so this gate stands in no line for a place."""
+        """A request waits for a leader, so this gate campaigns without waiting for its turn to start."""
         self._is_awaited = True
 
     def last_renewal(self) -> tuple[Term, float] | None:
-        """Its own term, and when the loop last renewed that. Another thread asks."""
+        """Returns its own term, and when the loop last renewed that. Another thread calls this."""
         return (term, self._renewed_at) if (term := self._term) else None
 
     def health(self) -> CoordinatorHealth:
@@ -107,25 +106,28 @@ class Election:
             health.error = self.why_leaderless
         else:
             health.role = "standby"
-            if self._looked and self._looked[0] == self.other:
-                leader = self._looked[1]
+            if self._leader_health and self._leader_health[0] == self.other:
+                leader = self._leader_health[1]
                 health.out_of_reach = None if leader else self.other.name
                 health.error = leader.error if leader else f"the leader, {self.other.name}, does not answer"
         return health
 
     async def run(self) -> None:
         while True:
-            config, folder = self._context.config, self._context.folder
-            following = [self._follower.run(), follow_as_standby(config, folder, self._store)]
-            following.append(
-                keep_rehearsing(self._follower.state, self._context.mirror, self._context.merger)
-            )
-            following.append(
-                mode_of(config.repo).notes(folder).follow_as_standby(self._store, self._follower.state)
-            )
-            await self._lead(
-                await race(self._win(), self._keep_mirror_warm(), self._watch_leader(), *following)
-            )
+            await self._lead(await self._stand_by())
+
+    async def _stand_by(self) -> Term:
+        """Returns once it has won a term. Meanwhile it keeps up with the leader, so that it starts warm."""
+        context, copy = self._context, self._follower.state
+        return await race(
+            self._win(),
+            self._keep_mirror_warm(),
+            self._watch_leader(),
+            self._follower.run(),
+            follow_as_standby(context.config, context.folder, self._store),
+            keep_rehearsing(copy, context.mirror, context.merger),
+            mode_of(context.config.repo).notes(context.folder).follow_as_standby(self._store, copy),
+        )
 
     def _announce(self, leader: Leader | None, other: Term | None) -> None:
         if (leader, other) != (self.leader, self.other):
@@ -133,16 +135,19 @@ class Election:
             self.changed.notify()
 
     async def _win(self) -> Term:
+        """Watches the lease, and campaigns whenever nobody holds it."""
         last_index = 0
         while True:
             try:
                 current = await self._store.leader()
-                if last_index != (last_index := self._store.last_seen().last_index):
+                if (newest := self._store.last_seen().last_index) != last_index:
+                    last_index = newest
                     stir()
-                self._is_awaited &= not current
+                if current:
+                    self._is_awaited = False
                 self._announce(None, current if current and current.name != self.name else None)
                 if current and self._has_fetched:
-                    self._places.leave()
+                    self._start_slots.leave()
                 if not current and self._has_its_turn() and (term := await self._campaign()):
                     return term
                 self.why_leaderless = ELECTING
@@ -158,14 +163,16 @@ class Election:
             await asyncio.sleep(min(seconds, left + MARGIN_SECONDS) if left > -MARGIN_SECONDS else seconds)
 
     def _has_its_turn(self) -> bool:
+        """Of a machine's many gates only a few start at once, but one that has work does not wait."""
         has_work = self._follower.state() and not self.has_nothing_to_do()
-        return bool(has_work or self._is_awaited or self._places.try_to_enter())
+        return bool(has_work or self._is_awaited or self._start_slots.try_to_enter())
 
-    async def _leave_place(self, leader: Leader) -> None:
+    async def _free_start_slot(self, leader: Leader) -> None:
+        """Lets the next gate start, once this one has read main or has found the origin to be down."""
         pauses = leader.engine.view.pauses
         while pauses.find("main_unread") and not pauses.find("origin"):
             await asyncio.sleep(WATCH_SECONDS / 4)
-        self._places.leave()
+        self._start_slots.leave()
         await asyncio.Event().wait()
 
     async def _campaign(self) -> Term | None:
@@ -175,24 +182,26 @@ class Election:
         return await self._store.campaign(self.name, self._url, self._above_epoch)
 
     async def _watch_leader(self) -> Term:
-        misses, sightings, self._looked = Counter[Term](), Counter[Term](), None
+        """It never returns. It learns how the leader is doing, but only the lease decides on a failover."""
+        misses, times_seen, self._leader_health = Counter[Term](), Counter[Term](), None
         while True:
             is_well = self._has_seen_renewals and not misses.total()
-            await rest(LOOK_SECONDS, if_idle=IDLE_CHECK_SECONDS if is_well else LOOK_SECONDS)
+            await rest(HEALTH_SECONDS, if_idle=IDLE_CHECK_SECONDS if is_well else HEALTH_SECONDS)
             if term := self.other:
                 health = await ask_health(self._context.session, term.url)
                 if health and health.role == "leader":
-                    sightings = Counter({term: sightings[term] + 1})
-                    self._note_leader(term, sightings[term] * LOOK_SECONDS)
+                    times_seen = Counter({term: times_seen[term] + 1})
+                    self._note_leader(term, times_seen[term] * HEALTH_SECONDS)
                 misses = Counter({term: 0 if health else misses[term] + 1})
                 if health or misses[term] >= MISSES_TO_REPORT:
-                    self._looked = term, health
+                    self._leader_health = term, health
 
     def _note_leader(self, term: Term, seconds_seen: float) -> None:
         """A copy of a store's files has the live gate's lease, until that runs out."""
-        is_a_peer = term.url in self._context.config.cluster.coordinators.values()
-        self._has_seen_renewals |= seconds_seen > PROVING_LEASES * self._lease_seconds
-        self._has_seen_leader |= is_a_peer or self._has_seen_renewals
+        if seconds_seen > PROVING_LEASES * self._lease_seconds:
+            self._has_seen_renewals = self._has_seen_leader = True
+        elif term.url in self._context.config.cluster.coordinators.values():
+            self._has_seen_leader = True
 
     async def _keep_mirror_warm(self) -> Term:
         while True:
@@ -204,28 +213,32 @@ class Election:
             await rest(min(max(seconds, MIRROR_SECONDS), LONGEST_MIRROR_SECONDS), if_idle=IDLE_MIRROR_SECONDS)
 
     async def _lead(self, term: Term) -> None:
+        """Serves until the lease is lost or something raises, and then resigns."""
         log.info("leading", epoch=term.epoch)
         stir()
-        pause = self._lease_seconds
+        rest_seconds = self._lease_seconds
         self._note_renewal()
         self._term = term
         try:
-            await race(keep_lease(self._store, term, pause, self._note_renewal), self._serve(term))
+            await race(
+                keep_lease(self._store, term, self._lease_seconds, self._note_renewal), self._serve(term)
+            )
         except EpochTooLow as error:
+            # Only a higher epoch can move that fence, so it campaigns again at once.
             log.warning("the store is older than the origin", error=str(error))
-            self._above_epoch, pause = error.epoch, 0
-        except Stranded as error:
+            self._above_epoch, rest_seconds = error.epoch, 0
+        except SteppingDown as error:
             log.warning("making way", epoch=term.epoch, why=str(error))
         except Unavailable as error:
             log.warning("no longer leading", epoch=term.epoch, why=str(error))
-            pause = 0
+            rest_seconds = 0
         except Exception as error:
             log.exception("the term ended in an error", epoch=term.epoch)
             known = isinstance(error, TollgateError)
             self.why_leaderless = str(error) if known else f"{self.name} failed as leader: see its log"
         finally:
             self._term = None
-            self._places.leave()
+            self._start_slots.leave()
             self.terms_ended += 1
             self._context.mirror.pace.note_lease()
             self._announce(None, None)
@@ -233,7 +246,7 @@ class Election:
                 async with asyncio.timeout(RESIGN_SECONDS):
                     await self._store.resign(term)
         # After a fault of its own, it lets another try first.
-        await asyncio.sleep(pause)
+        await asyncio.sleep(rest_seconds)
 
     def _note_renewal(self) -> None:
         self._renewed_at = time.monotonic()
@@ -257,10 +270,10 @@ class Election:
         self._announce(leader, None)
         await race(
             leader.run(),
-            self._leave_place(leader),
+            self._free_start_slot(leader),
             leader.condition.load.run(),
-            make_way(self._context, self.name, leader.condition),
-            make_way_for_commits(self._context, self.name, leader.condition),
-            make_way_for_merges(self._context, self.name, leader.condition),
-            make_way_for_pushes(self._context, self.name, leader.condition),
+            step_down_if_unfit(self._context, self.name, leader.condition),
+            step_down_if_fetches_fail(self._context, self.name, leader.condition),
+            step_down_if_merges_fail(self._context, self.name, leader.condition),
+            step_down_if_pushes_fail(self._context, self.name, leader.condition),
         )

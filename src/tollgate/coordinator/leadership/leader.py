@@ -7,16 +7,16 @@ request ─> GateService ─> Engine (gate, store) ─┬─> Assembler ─> Exe
 import asyncio
 import time
 from collections.abc import Sequence
+from dataclasses import replace
 from functools import partial
 from typing import assert_never
 
 from tollgate.api.schemas import ClassView
 from tollgate.ci.executor import CiExecutor
 from tollgate.ci.late_reports import LateReports
-from tollgate.ci.parents import Parents
-from tollgate.ci.preparer import Preparer
+from tollgate.ci.preparer import Parents, Preparer
 from tollgate.coordinator.approvals.admission import Admission
-from tollgate.coordinator.approvals.places import Places
+from tollgate.coordinator.approvals.class_caps import ClassCaps
 from tollgate.coordinator.approvals.retry import Retry
 from tollgate.coordinator.approvals.reverts import Reverts
 from tollgate.coordinator.approvals.signatures import SignatureRule
@@ -26,34 +26,31 @@ from tollgate.coordinator.landing import host_trials
 from tollgate.coordinator.landing.branch_state import ANSWERING, BranchState
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.leadership.condition import Condition
-from tollgate.coordinator.leadership.context import CoordinatorContext
-from tollgate.coordinator.leadership.making_way import peers_of
-from tollgate.coordinator.leadership.modes import mode_of
-from tollgate.coordinator.leadership.notes import Notes
+from tollgate.coordinator.leadership.context import CoordinatorContext, mode_of
+from tollgate.coordinator.leadership.handover import Handover
 from tollgate.coordinator.leadership.pool_reports import PoolReports
 from tollgate.coordinator.leadership.shared_drains import SharedDrains
 from tollgate.coordinator.leadership.standbys import Standbys
+from tollgate.coordinator.leadership.stepping_down import peers_of
 from tollgate.coordinator.merging.assembler import Assembler
-from tollgate.coordinator.merging.dispatcher import Dispatcher
+from tollgate.coordinator.merging.dispatcher import Dispatcher, WorkerExecutor
 from tollgate.coordinator.merging.job_choice import JobChoice
 from tollgate.coordinator.merging.quarantined import QuarantinedTests
 from tollgate.coordinator.merging.sides import SideMerges
-from tollgate.coordinator.merging.worker_executor import WorkerExecutor
-from tollgate.coordinator.restore.homes import home_of
-from tollgate.coordinator.restore.peer_sightings import sightings_at
-from tollgate.coordinator.service.approvals import Approvals
-from tollgate.coordinator.service.commands import Commands
+from tollgate.coordinator.restore.last_seen import high_water_marks_at
+from tollgate.coordinator.restore.standing import home_of
+from tollgate.coordinator.service.approvals import Approvals, Intake
+from tollgate.coordinator.service.commands import Commands, Owners
 from tollgate.coordinator.service.for_forge import CommitsForForge, RowsForForge, ServiceForForge
 from tollgate.coordinator.service.gate_service import GateService
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.late_requests import LateRequests
-from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.quarantine import Quarantines
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.returns import Returns
 from tollgate.coordinator.service.tries import Tries
 from tollgate.coordinator.service.views import Views
-from tollgate.coordinator.status.classes import describe_classes
+from tollgate.coordinator.status.describe import describe_classes
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Clock, Engine
@@ -95,6 +92,12 @@ class Leader:
         may_be_first: bool = True,
         may_be_copy: bool = False,
     ) -> None:
+        """The flags help to tell a failover from a start on an old or copied store. See `Comparison`.
+
+        `may_be_first` is set if this process has seen no leader at work, and `may_be_copy` if it has seen
+        none renew a lease.
+        """
+        # The core goes on from the last leader's state. Its first record tells of this election.
         config, store, mirror = context.config, context.store, context.mirror
         now, last_epoch, last_index = Clock(), state.epoch, state.index
         feed = Feed(store, term, state, now, self._may_post, self._may_tell_of_outage)
@@ -115,11 +118,13 @@ class Leader:
         archive = Archive(store, state)
         self._kept = kept = mode.kept(store, term, state, mirror, config.cluster.store_quota_mib * 2**20)
         ask_peers = partial(
-            sightings_at, context.session, context.tokens, peers_of(context, term.name).values()
+            high_water_marks_at, context.session, context.tokens, peers_of(context, term.name).values()
         )
         self._identity, self._restore_notes = identity, mode.notes(context.folder, ask_peers)
+
+        # The builds that were under way go on, and new ones need their trees made.
         self.pool = self._make_executor(context, term, archive)
-        self.pool.adopt([*(state.builds[id] for id in state.live_builds), *state.sides.live_runs])
+        self.pool.adopt([*(state.builds[id] for id in state.live_builds), *state.side_builds.live_runs])
         self.pool.set_drained(set(state.drained))
         self._mirror = mirror
         self._follow_jobs()
@@ -142,6 +147,8 @@ class Leader:
         self._sides = SideMerges(
             config, engine, mirror, context.merger, self.pool, self._require_main, self._quarantined
         )
+
+        # These take hold of the branch, and then push to it.
         self._pins = pins = mode.pins(engine, mirror, origin, self._outbox, kept)
         self._takeover = mode.takeover(
             store,
@@ -168,10 +175,13 @@ class Leader:
             pins,
             lander_is_due,
             self.publisher.added,
-            self._may_land if config.forge or config.ci else None,
+            self.pool.late.all_stand if isinstance(self.pool, CiExecutor) else None,
+            self._may_land if config.forge else None,
         )
+
+        # These admit approvals.
         signatures = SignatureRule(mirror, origin.host, self._assembler.require_main)
-        self.places = Places(config.classes, engine, archive, mirror, self._assembler)
+        self.places = ClassCaps(config.classes, engine, archive, mirror, self._assembler)
         context.metrics.by_class.is_on = bool(config.classes)
         self._indexer = Indexer(config, context.folder, store, state)
         self._history = HistoryQueries(self._indexer)
@@ -186,11 +196,13 @@ class Leader:
             self.places,
             self._history,
         )
+
+        # These keep the store small, and tell others how the gate is doing.
         self._webhooks = Sender(config, context.tokens, feed, identity.name_at)
         self._snapshots = Snapshots(store, term, engine, archive, config.retention, self._webhooks.trimmable)
         self.mover = Mover(store, term, state, context.moved, config.retention.changes)
         self._standbys = Standbys(config, context.session, term.name)
-        self._metrics, self._mirror = context.metrics, mirror
+        self._metrics = context.metrics
         self.condition = Condition(
             engine,
             self.pool,
@@ -207,16 +219,15 @@ class Leader:
             origin.host,
         )
         self._forecast = Forecast(engine.view)
-        self.service = self._make_service(context, term, archive)
-        self.bridge = self._make_bridge(context, term) if config.forge else None
+
+        # Requests come in through these.
+        self.service, self.bridge = self._make_entrances(context, term, archive)
         self._for_the_forge = asyncio.Queue[effects.AskForge]()
-        self.service.approvals.bridge = self._returns.bridge = self.bridge
-        self.service.commands.call_off_return = self.bridge.call_off_return if self.bridge else None
         self._returns.tell_inherited()
         if self.bridge and self.bridge.checks and isinstance(self.pool, CiExecutor):
             self.pool.read_from(self.bridge.checks)
         clearance = self.bridge.clearance if self.bridge else None
-        self._notes = Notes(store, term, state, self.publisher, clearance)
+        self._handover = Handover(store, term, state, self.publisher, clearance)
 
     def _make_executor(self, context: CoordinatorContext, term: Term, archive: Archive) -> Executor:
         config, state, mirror = context.config, self.engine.state, context.mirror
@@ -253,7 +264,10 @@ class Leader:
     def _require_main(self) -> Main:
         return self._assembler.require_main()
 
-    def _make_service(self, context: CoordinatorContext, term: Term, archive: Archive) -> GateService:
+    def _make_entrances(
+        self, context: CoordinatorContext, term: Term, archive: Archive
+    ) -> tuple[GateService, Bridge | None]:
+        """First come the parts that know no forge, then the bridge, and then the parts that ask it."""
         config, engine, pool, takeover = context.config, self.engine, self.pool, self._takeover
         guard = AnswerGuard(engine, archive, takeover, self._outbox)
         notices, stall = self.condition.notices, self.condition.stall
@@ -283,20 +297,27 @@ class Leader:
             owners,
             self._drains.until_known_to_all,
         )
+        intake, bridge = Intake(guard, views, self._admission), None
+        tries = Tries(config, engine, guard, context.mirror, pool, self._require_main)
+        if config.forge:
+            bridge = self._make_bridge(
+                context, term, ServiceForForge(intake, commands, queries, tries, engine.state)
+            )
+            commands = replace(commands, call_off_return=bridge.call_off_return)
         self._returns = Returns(
-            engine, guard, views, archive, history, self._admission, self._lander.forced_off
+            engine, guard, views, archive, history, self._admission, self._lander.forced_off, bridge
         )
         approvals = Approvals(
             guard,
-            views,
             queries,
-            self._admission,
+            intake,
             Reverts(
                 engine.state, archive, history, self._assembler, context.mirror, context.merger, self._kept
             ),
             lambda request: Retry(request, engine.state, archive, history, self._lander.forced_off),
             owners,
             commands,
+            bridge,
         )
         quarantine = Quarantines(
             engine,
@@ -306,21 +327,20 @@ class Leader:
             commands.require_orders,
             bool(config.ci),
         )
-        tries = Tries(config, engine, guard, context.mirror, pool, self._require_main)
         inbox = pool.inbox if isinstance(pool, CiExecutor) else None
-        return GateService(approvals, commands, queries, quarantine, inbox, tries)
+        return GateService(approvals, commands, queries, quarantine, inbox, tries), bridge
 
-    def _make_bridge(self, context: CoordinatorContext, term: Term) -> Bridge:
+    def _make_bridge(self, context: CoordinatorContext, term: Term, service: ServiceForForge) -> Bridge:
         config, tokens = context.config, context.tokens
         copy_lfs = mode_of(config.repo).fork_lfs(context.mirror, tokens, git_credentials(config)).copy
         commits = CommitsForForge(context.mirror, context.merger, self._assembler, self._lander)
-        service, rows = ServiceForForge(self.service, self.engine.state), RowsForForge(context.store, term)
+        rows = RowsForForge(context.store, term)
         return Bridge(config, tokens, context.session, service, commits, rows, copy_lfs)
 
     async def run(self) -> None:
-        """Only ends by raising."""
+        """It ends only by raising. The lander's first turn takes hold of the branch: see `Takeover.run`."""
         await self._takeover.load()
-        await self._notes.load()
+        await self._handover.load()
         await self._drains.load()
         await self._webhooks.load()
         await race(
@@ -341,14 +361,14 @@ class Leader:
             self._report_content_outages(),
             self._ask_forge(),
             self._standbys.run(),
-            self._notes.run(),
+            self._handover.run(),
             self._drains.run(),
             self._webhooks.run(self.service.queries, self.engine.faults),
             *([self.bridge.run()] if self.bridge else []),
         )
 
     def readings(self, store_trouble: str | None) -> dict[str, float]:
-        """For `metrics.GAUGES`. A store that has not been compared with the origin gives no figures."""
+        """The metrics get no figures from a store that has not been compared with the origin."""
         if self._takeover.trusts_store:
             return self.condition.readings(store_trouble)
         return {"leader": 1, "paused": 1, "store_up": not store_trouble}
@@ -364,7 +384,7 @@ class Leader:
         return self._takeover.may_answer or self._takeover.is_refused_newcomer
 
     async def _try_host(self) -> None:
-        """These push refs of their own, which a store that waits for an admin must not."""
+        """These checks push refs of their own, so they wait while the store may be an old copy."""
         await self._takeover.until_store_is_trusted()
         await race(
             self.condition.check_host(),
@@ -377,14 +397,10 @@ class Leader:
         await self.pool.run()
 
     async def _may_land(self, changes: Sequence[Change]) -> bool:
-        state = self.engine.state
-        if isinstance(self.pool, CiExecutor) and (landing := state.landing):
-            passes = [state.builds[step.build] for step in landing.all_steps]
-            if not await self.pool.late.all_stand(passes) or landing != state.landing:
-                return False
         return not self.bridge or await self.bridge.clearance.may_land(changes)
 
     def _act(self, records: Sequence[Record], due: Sequence[effects.Effect]) -> None:
+        """The engine calls this once the records are stored. Each effect goes to the part that does it."""
         if records and stir():
             self._lander.read_main()
         self._metrics.count(self.engine.state, records)
@@ -402,7 +418,7 @@ class Leader:
         if any(isinstance(record, Drained) for record in records):
             self.pool.set_drained(set(self.engine.state.drained))
         if any(isinstance(record, Paused) and record.start for record in records):
-            # Later, since `due` may hold that landing's push.
+            # It is called off later, since `due` may hold that landing's push.
             asyncio.get_running_loop().call_soon(self._lander.call_off_landing, "a planned pause began")
         for effect in due:
             match effect:
@@ -413,7 +429,7 @@ class Leader:
                 case effects.Scope():
                     self._job_choice.ask(effect)
                 case effects.Dispatch():
-                    (self._sides.add if effect.aside else self._dispatcher.dispatch)(effect)
+                    (self._sides.add if effect.side_build else self._dispatcher.dispatch)(effect)
                 case effects.PrepareSide():
                     self._sides.add(effect)
                 case effects.Push():

@@ -3,15 +3,26 @@
 from collections.abc import Iterable, Mapping, Sequence
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector, generate_latest
-from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from tollgate.api.schemas import NO_CLASS, ClassView
 from tollgate.base.config import Job
-from tollgate.coordinator.leadership.class_metrics import ClassMetrics
 from tollgate.core import records as r
-from tollgate.core.model import Change, Landing
+from tollgate.core.model import Build, Change, Landing
+from tollgate.core.progress.trend import worker_seconds
 from tollgate.core.state import State
 from tollgate.pool.labels import wanted_by_label
+
+# Each gauge shows the field of `ClassView` that it is named after.
+CLASS_GAUGES = {
+    "max_queued": "The class's cap.",
+    "queued": "The class's changes in the queue.",
+    "held": "Commits that were refused for the cap, and still wait their turn.",
+    "longest_wait_seconds": "The longest that a queued change of the class has waited.",
+    "longest_held_seconds": "The longest that a commit has waited its turn, under this leader.",
+    "workers_busy": "Workers that run builds of the class's changes.",
+}
 
 GAUGES = {
     "leader": "1 on the coordinator that leads.",
@@ -33,6 +44,54 @@ GAUGES = {
     "slowest_step_seconds": "The longest that planning has held the leader's loop in this term.",
 }
 WAIT_BUCKETS = [60 * minutes for minutes in (1, 2, 5, 10, 20, 30, 45, 60, 75, 90, 120, 180, 360, 720)]
+
+
+class ClassMetrics(Collector):
+    """The part of /metrics that is by class. A gate with no classes has no samples of these."""
+
+    def __init__(self, registry: CollectorRegistry, wait_buckets: Sequence[float]) -> None:
+        # The leader sets these.
+        self.is_on = False
+        self.views: Sequence[ClassView] = ()
+        self.refusals: Mapping[str, int] = {}
+        registry.register(self)
+        self._waits = Histogram(
+            "tollgate_class_wait_seconds",
+            "From acknowledgement to verdict.",
+            ["class"],
+            buckets=wait_buckets,
+            registry=registry,
+        )
+        self._work = Counter(
+            "tollgate_class_worker_seconds", "Worker time of ended builds.", ["class"], registry=registry
+        )
+
+    def count_verdict(self, change: Change, seconds: float) -> None:
+        if self.is_on:
+            self._waits.labels(_class_of(change)).observe(seconds)
+
+    def count_build(self, state: State, build: Build) -> None:
+        if self.is_on and (change := state.changes.get(build.change or 0)):
+            self._work.labels(_class_of(change)).inc(max(0, worker_seconds(build)))
+
+    def collect(self) -> Iterable[Metric]:
+        if not self.views:
+            return
+        for field, text in CLASS_GAUGES.items():
+            gauge = GaugeMetricFamily(f"tollgate_class_{field}", text, labels=["class"])
+            for view in self.views:
+                if (value := getattr(view, field)) is not None:
+                    gauge.add_metric([view.name], value)
+            yield gauge
+        text = "Requests refused for the cap in this term."
+        refusals = CounterMetricFamily("tollgate_class_refusals", text, labels=["class"])
+        for view in self.views:
+            refusals.add_metric([view.name], self.refusals.get(view.name, 0))
+        yield refusals
+
+
+def _class_of(change: Change) -> str:
+    return change.member.name if change.member else NO_CLASS
 
 
 class Metrics(Collector):
@@ -75,9 +134,10 @@ class Metrics(Collector):
                     self.by_class.count_build(state, state.builds[record.build])
                 case r.Approved():
                     self._approvals.inc()
-                    self._overturned.inc(bool(record.overturns) and not self._is_catching_up)
-                case r.Overturned() if not self._is_catching_up:
-                    self._overturned.inc(bool(record.passes))
+                    if record.overturns and not self._is_catching_up:
+                        self._overturned.inc()
+                case r.Overturned() if record.passes and not self._is_catching_up:
+                    self._overturned.inc()
                 case r.Upheld() if not self._is_catching_up:
                     self._confirmed.inc()
                 case r.Lapsed() if not self._is_catching_up:

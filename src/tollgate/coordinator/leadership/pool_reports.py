@@ -5,11 +5,11 @@ from collections.abc import Callable, Mapping, Sequence
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.gate import Gate
+from tollgate.core.health.hangs import HangLimit
 from tollgate.core.model import LabelLimit, Seat, ShardResult, Symptom
 from tollgate.core.outcomes import ShardOutcome
 from tollgate.core.records import Paused
 from tollgate.core.requests import Requests
-from tollgate.core.verdicts.hangs import HangLimit
 
 # They must leave room for an admin's.
 MOST_CI_PAUSES = 10
@@ -37,9 +37,9 @@ class PoolReports:
     def check_reported(self, build: int, check: Check) -> None:
         self._engine.submit(Gate.check_reported, build, check)
 
-    def pass_doubted(self, build: int, late: Check) -> None:
+    def pass_contradicted(self, build: int, late: Check) -> None:
         self._call_off_landing(f"the CI has contradicted the pass of build {build}")
-        self._engine.submit(Gate.pass_doubted, build, late)
+        self._engine.submit(Gate.pass_contradicted, build, late)
 
     def pause(self, reason: str) -> None:
         """One for each reason, so that none is ended unread. Past a few, the last stands for the rest."""

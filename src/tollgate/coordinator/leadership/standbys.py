@@ -1,28 +1,54 @@
-"""The leader's watch on the other coordinators: whether each could take over, and with the same jobs."""
+"""What each coordinator says of itself at /healthz, and the leader's watch on the others."""
 
 import asyncio
+from typing import Literal
 
 import aiohttp
+import msgspec
 import structlog
 
 from tollgate.base.config import Config
-from tollgate.coordinator.leadership.health import (
-    CHECK_SECONDS,
-    IDLE_CHECK_SECONDS,
-    MISSES_TO_REPORT,
-    CoordinatorHealth,
-    ask_health,
-)
-from tollgate.protocol.version import mismatch
+from tollgate.protocol.connection import LINK_ERRORS
+from tollgate.protocol.version import UNNAMED, mismatch
 from tollgate.runtime.idleness import rest
 
 log = structlog.get_logger()
 
+CHECK_SECONDS, IDLE_CHECK_SECONDS = 2.0, 6.0
+ANSWER_SECONDS = 2.0
+# One missed answer may be a restart or a busy moment.
+MISSES_TO_REPORT = 2
+
+
+class CoordinatorHealth(msgspec.Struct, omit_defaults=True):
+    role: Literal["leader", "standby"] | None = None
+    # The digest of its job definitions.
+    job: str | None = None
+    merge_method: str | None = None
+    # Why it can't serve requests, itself or through the leader. The answer is then a 503.
+    error: str | None = None
+    # The leader that a standby can't connect to.
+    out_of_reach: str | None = None
+    # What is wrong with its disk. A standby serves all the same, but could not lead.
+    disk: str | None = None
+    protocol: int = UNNAMED
+
+
+async def ask_health(session: aiohttp.ClientSession, url: str) -> CoordinatorHealth | None:
+    """Returns None if it does not answer."""
+    try:
+        async with session.get(f"{url}/healthz", timeout=aiohttp.ClientTimeout(ANSWER_SECONDS)) as response:
+            return msgspec.json.decode(await response.read(), type=CoordinatorHealth)
+    except LINK_ERRORS:
+        return None
+
 
 class Standbys:
+    """The leader's watch on the other coordinators: whether each could take over, and with the same jobs."""
+
     def __init__(self, config: Config, session: aiohttp.ClientSession, leader: str) -> None:
         self._config, self._session, self._leader = config, session, leader
-        # The last answer of each that has been heard. None for one that has stopped answering.
+        # This has each coordinator's last answer, or None once it has stopped answering.
         self._heard: dict[str, CoordinatorHealth | None] = {}
 
     @property

@@ -10,12 +10,11 @@ import structlog
 from tollgate.base.errors import Unavailable
 from tollgate.base.jobs_file import Found
 from tollgate.coordinator.faults import Fault
-from tollgate.coordinator.merging.coverage import Coverage
+from tollgate.coordinator.merging.coverage import Coverage, on_record
 from tollgate.coordinator.merging.front_trouble import FrontTrouble
 from tollgate.coordinator.merging.job_bases import Diff, JobBases
 from tollgate.coordinator.merging.lanes import Lanes
 from tollgate.coordinator.merging.probes import Probes
-from tollgate.coordinator.merging.trailers import on_record
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.kept_commits import GONE_COMMIT, KeptCommits
@@ -171,8 +170,8 @@ class Assembler:
                 made = await self._merge_routine([candidate, *filter(None, others)])
                 unusual = None if steps[0].id in made else steps[0]
             else:
-                with self._claims() as claim, self._engine.faults.contained(_work_of(steps[0])):
-                    claim(steps[0])
+                with self._reservations() as reserve, self._engine.faults.contained(_work_of(steps[0])):
+                    reserve(steps[0])
                     if not await self._merge(self._merged[start], steps[0]):
                         return None
         if merged.tree != candidate.tree:
@@ -192,7 +191,7 @@ class Assembler:
     def _path_to(
         self, candidate: Candidate, known: Container[int] = ()
     ) -> tuple[int | None, list[Candidate]]:
-        """The nearest candidate at or above it that is saved, claimed or `known`, and the way from there."""
+        """The nearest candidate at or above it that is saved, reserved or `known`, and the way from there."""
         steps: list[Candidate] = []
         while (
             candidate.id not in self._merged
@@ -206,18 +205,18 @@ class Assembler:
         return candidate.id, steps[::-1]
 
     @contextlib.contextmanager
-    def _claims(self) -> Iterator[Callable[[Candidate], None]]:
-        """Whoever needs a candidate that is claimed waits until the end."""
-        claimed, ended = list[int](), asyncio.Event()
+    def _reservations(self) -> Iterator[Callable[[Candidate], None]]:
+        """Whoever needs a candidate that is reserved waits until the end."""
+        reserved, ended = list[int](), asyncio.Event()
 
-        def claim(candidate: Candidate) -> None:
-            claimed.append(candidate.id)
+        def reserve(candidate: Candidate) -> None:
+            reserved.append(candidate.id)
             self._under_way[candidate.id] = ended
 
         try:
-            yield claim
+            yield reserve
         finally:
-            for id in claimed:
+            for id in reserved:
                 del self._under_way[id]
             ended.set()
 
@@ -226,7 +225,7 @@ class Assembler:
         plans, to_save = dict[int, tuple[Candidate, Planned]](), set[Planned]()
         looked_at = 0
         self._read_ahead(wanted)
-        with self._claims() as claim:
+        with self._reservations() as reserve:
             for target in wanted:
                 if target.probe or self._abandoned(target):
                     continue
@@ -236,7 +235,7 @@ class Assembler:
                     plan = await self._plan(onto, step) if onto else None
                     if not plan or step.id in self._under_way:
                         break
-                    claim(step)
+                    reserve(step)
                     plans[step.id], onto = (step, plan), plan.future
                 if (looked_at := looked_at + len(steps)) > 4 * MOST_AT_ONCE or len(plans) >= self._at_once:
                     break

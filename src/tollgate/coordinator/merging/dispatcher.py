@@ -7,10 +7,12 @@ became ready while the last one was packed, and no build waits for the base of a
 import asyncio
 import heapq
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
+import aiohttp
 from msgspec.structs import replace
 
+from tollgate.base.config import Config
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.merging.assembler import RETRY_SECONDS, Assembler
@@ -19,12 +21,18 @@ from tollgate.coordinator.merging.quarantined import QuarantinedTests
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Dispatch
 from tollgate.git.merge.merger import Merger
+from tollgate.git.mirror.mirror import Main
+from tollgate.packs.publish.publisher import Publisher
 from tollgate.pool.executor import Executor, ReadyBuild
+from tollgate.pool.interface import PoolListener
+from tollgate.pool.pool import Pool
 from tollgate.runtime.tasks import race
+from tollgate.runtime.tokens import Tokens
 from tollgate.runtime.turns import Turns, urgently
+from tollgate.store.interface import Term
 
 MOST_AT_ONCE = 200
-# From one batch to the next. Each costs a request from each cell, and a whole copy of the widest folders.
+# Batches are kept apart, since each costs a request from each cell, and a whole copy of the widest folders.
 LEAST_GAP_SECONDS = 0.08
 
 
@@ -133,3 +141,36 @@ class Dispatcher:
         build = self._state.builds.get(dispatch.build)
         change = build and (build.subject or build.change)
         return f"the builds for change {change}" if change else "the builds of main"
+
+
+class WorkerExecutor(Pool):
+    """Runs builds on the gate's own workers: packs their trees, and gives the pool a ticket for each."""
+
+    def __init__(
+        self,
+        config: Config,
+        tokens: Tokens,
+        session: aiohttp.ClientSession,
+        term: Term,
+        listener: PoolListener,
+        publisher: Publisher,
+        require_main: Callable[[], Main],
+    ) -> None:
+        super().__init__(config, tokens, session, term.epoch, term.url, listener)
+        self._publisher, self._require_main = publisher, require_main
+
+    async def start(self, builds: Sequence[ReadyBuild], steps: Sequence[tuple[str, str]]) -> None:
+        """All are packed at once, so that like trees are stored as deltas."""
+        for dispatch, build, *_ in (each for each in builds if each.build.purpose == "try"):
+            facts = dispatch.tree, build.base, f"0-{build.id}", build.planned_at
+            if build.live:
+                self.dispatch(dispatch, self._publisher.lone_ticket(self._require_main(), *facts))
+        if not (builds := [each for each in builds if each.build.purpose != "try"]):
+            return
+        wanted = [(each.dispatch.tree, *each.bases) for each in builds]
+        await self._publisher.publish(self._require_main(), steps, wanted)
+        for dispatch, build, bases, every_file in builds:
+            main, at = self._require_main(), build.planned_at
+            ticket = await self._publisher.ticket(main, dispatch.tree, *bases, planned_at=at)
+            if build.live:
+                self.dispatch(dispatch, replace(ticket, kind=build.job_kind, every_file=every_file))

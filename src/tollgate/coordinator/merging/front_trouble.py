@@ -22,7 +22,7 @@ class _Failures(NamedTuple):
 class FrontTrouble:
     def __init__(self, engine: Engine) -> None:
         self._engine, self._state = engine, engine.state
-        # By candidate and work.
+        # Each key is a candidate, and the work that failed for it.
         self._failures: dict[tuple[int, str], _Failures] = {}
 
     @contextlib.contextmanager

@@ -7,9 +7,9 @@ from collections.abc import AsyncIterator, Callable, Set
 from itertools import islice
 from typing import NamedTuple
 
+from tollgate.core.losses import ci_losses
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.state import State
-from tollgate.core.verdicts import ci_losses
 from tollgate.git.every_file import near_copy
 from tollgate.git.merge.folders import Folders, as_file
 from tollgate.git.merge.merger import Merger
@@ -24,7 +24,7 @@ KEPT_DIFFS = 2000
 
 
 class Diff(NamedTuple):
-    # As `Ticket.bases` and `Ticket.every_file`.
+    # These become `Ticket.bases` and `Ticket.every_file`.
     bases: tuple[str, ...]
     every_file: bool = False
 
@@ -59,7 +59,7 @@ class JobBases:
         self._generation, self._made = self._mirror.generation, {}
 
     async def diff_of(self, build: Build, tree: str) -> Diff:
-        if not self._state.selects_tests or build.may_select or build.is_aside:
+        if not self._state.selects_tests or build.may_select or build.is_side_build:
             return Diff((build.base,))
         if self._generation != self._mirror.generation:
             self.forget()
@@ -69,12 +69,12 @@ class JobBases:
         self._made[key] = diff
         if len(self._made) > KEPT_DIFFS:
             del self._made[next(iter(self._made))]
-        return diff
+        return Diff(diff.bases, diff.every_file or self._state.has_lost_base(build.subject or build.change))
 
     async def _carried(self, build: Build) -> tuple[Work, ...]:
-        """The work of each change that a pass of this tree could land. A rebuild repeats its verdict's."""
+        """The work of each change that a pass of this tree could land. After a verdict, it is its own."""
         state, candidate = self._state, self._state.candidates[build.candidate]
-        if build.purpose in ("rebuild", "proof"):
+        if build.purpose in ("rebuild", "proof", "partner"):
             return (await self._work_of(state.changes[build.change or 0].commit, build),)
         if candidate.void:
             return ()

@@ -11,7 +11,7 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Scope
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build
-from tollgate.core.scopes import Called
+from tollgate.core.selection.scopes import Called
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.touched import Touched
 from tollgate.runtime.turns import Turns, urgently

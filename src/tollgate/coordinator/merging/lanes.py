@@ -3,8 +3,7 @@
 import heapq
 from collections.abc import Awaitable, Callable
 
-from tollgate.runtime.notifier import Notifier
-from tollgate.runtime.tasks import race
+from tollgate.runtime.tasks import Notifier, race
 
 
 class Lanes:

@@ -23,7 +23,7 @@ from tollgate.core.quarantine.model import Listing, Withheld
 from tollgate.core.quarantine.own_files import Owners, OwnFiles
 from tollgate.git.merge.folders import Folders
 from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.mirror.path_check import MOST_PATHS
+from tollgate.git.mirror.surveyor import MOST_PATHS
 from tollgate.git.objects import Objects
 from tollgate.git.trees import SUBMODULE, Entry
 from tollgate.runtime.turns import Turns
@@ -51,11 +51,11 @@ def _ending_with(ending: bytes, paths: bytes) -> Iterator[bytes]:
 
 
 class Edits:
-    """For one version of the list."""
+    """Knows which changes edit the quarantined tests' files, for one version of the list."""
 
     def __init__(self, owners: Owners, mirror: Mirror) -> None:
         self._owners, self._mirror, self._turns = owners, mirror, Turns()
-        # By candidate. Some of these changes may have landed since.
+        # Each key is a candidate. Some of its changes may have landed since.
         self.editors: dict[int, Editors] = {}
         self._of_blob: dict[bytes, set[str]] = {}
         self._lost: tuple[str, set[str]] = ("", set())

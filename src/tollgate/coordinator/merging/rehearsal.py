@@ -31,7 +31,7 @@ AT_ONCE = 128
 
 class _Link(NamedTuple):
     commit: str
-    # As the merger takes it.
+    # The changes ahead of it have brought these of its commits already.
     shared: set[str]
 
 

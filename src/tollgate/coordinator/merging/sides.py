@@ -15,7 +15,7 @@ from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.merging.quarantined import QuarantinedTests
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Dispatch, PrepareSide
-from tollgate.core.sides.model import Side
+from tollgate.core.side_builds.model import SideBuild
 from tollgate.git.merge.jobs_files import JobsFiles
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged, Merger
@@ -41,11 +41,11 @@ class SideMerges:
         main: Callable[[], Main],
         quarantined: QuarantinedTests,
     ) -> None:
-        self._config, self._engine, self._table = config, engine, engine.state.sides
+        self._config, self._engine, self._table = config, engine, engine.state.side_builds
         self._mirror, self._merger, self._executor, self._main = mirror, merger, executor, main
         self._quarantined, self._jobs_files = quarantined, JobsFiles(config, mirror.objects)
         self._to_do = asyncio.Queue[PrepareSide | Dispatch]()
-        # By side build. The mirror keeps a merge for as long as it is held.
+        # The mirror keeps a side build's merge for as long as it is held here.
         self._merged: dict[int, Merged] = {}
 
     def add(self, effect: PrepareSide | Dispatch) -> None:
@@ -72,13 +72,13 @@ class SideMerges:
             except TollgateError as error:
                 self._give_up(side, str(error))
 
-    def _give_up(self, side: Side, why: str) -> None:
+    def _give_up(self, side: SideBuild, why: str) -> None:
         if side.live and (run := side.run):
-            self._engine.submit(lambda gate, now: gate.sides.lost(now, run.id, why))
+            self._engine.submit(lambda gate, now: gate.side_builds.lost(now, run.id, why))
         else:
-            self._engine.submit(lambda gate, now: gate.sides.not_assembled(now, side.id, why))
+            self._engine.submit(lambda gate, now: gate.side_builds.not_assembled(now, side.id, why))
 
-    async def _merge(self, side: Side) -> None:
+    async def _merge(self, side: SideBuild) -> None:
         """A side build has no pin, so its commit may be gone."""
         mirror, submit = self._mirror, self._engine.submit
         for problem in (await mirror.fetch(each for each in [side.commit] if not mirror.has(each))).values():
@@ -94,20 +94,20 @@ class SideMerges:
         merged = await self._merger.merge(self._merger.start_from(history), side.commit)
         if isinstance(merged, Conflicted):
             paths = merged.paths
-            submit(lambda gate, now: gate.sides.conflicted(now, side.id, paths))
+            submit(lambda gate, now: gate.side_builds.conflicted(now, side.id, paths))
             return
         own = self._jobs_files.in_tree(merged.tree) if side.purpose == "try" else None
         if isinstance(own, BadJobsFile):
-            submit(lambda gate, now: gate.sides.broke_jobs_file(now, side.id, str(own)))
+            submit(lambda gate, now: gate.side_builds.broke_jobs_file(now, side.id, str(own)))
             return
         of_main = self._engine.view.job_sets.main.jobs
         edited = tuple(job.name for job in own.jobs if job not in of_main) if own else ()
         self._merged = {id: each for id, each in self._merged.items() if id in self._table.live}
         self._merged[side.id], tree = merged, merged.tree
         jobs = None if self._config.ci else await self.jobs_for(side, base, tree)
-        submit(lambda gate, now: gate.sides.assembled(now, side.id, base, tree, jobs, edited))
+        submit(lambda gate, now: gate.side_builds.assembled(now, side.id, base, tree, jobs, edited))
 
-    async def jobs_for(self, side: Side, base: str, tree: str) -> Sequence[Job]:
+    async def jobs_for(self, side: SideBuild, base: str, tree: str) -> Sequence[Job]:
         """`tree` is its commit merged into `base`, which is a commit of main."""
         config, objects = self._engine.view.job_sets.main, self._mirror.objects
         jobs = [job for job in config.jobs if (job.name in side.jobs if side.jobs else job.voting)]
@@ -117,7 +117,7 @@ class SideMerges:
         called = await touched.jobs((objects.tree_of(base), tree))
         return [job for job in jobs if job.name in called]
 
-    async def _start(self, side: Side, dispatch: Dispatch) -> None:
+    async def _start(self, side: SideBuild, dispatch: Dispatch) -> None:
         merged, run = self._merged.get(side.id), side.run
         if not (merged and merged.generation == self._mirror.generation):
             raise TollgateError("the leader's mirror was rebuilt")

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from tollgate.base.errors import Unavailable
 from tollgate.base.gates import DEFAULT_GATE, gate_at
-from tollgate.coordinator.restore.last_seen import LastSeen, Sighting
+from tollgate.coordinator.restore.last_seen import HighWaterMark, LastSeen
 from tollgate.coordinator.restore.lineage import Lineage, holder_of, next_change_of
 from tollgate.coordinator.restore.recovery import Trace
 from tollgate.coordinator.restore.standing import Facts, Refs
@@ -111,13 +111,13 @@ class Comparison:
         return self._state.event_index(self.last_index)
 
     @property
-    def sighting(self) -> Sighting:
+    def high_water(self) -> HighWaterMark:
         return self._last_seen.read(self._identity.owner.gate)
 
     @property
     def has_seen_more(self) -> bool:
         """Whether this coordinator's folder tells of records that the store lacks."""
-        seen = self.sighting
+        seen = self.high_water
         return seen.index > self._began_at or seen.is_beyond(self._state, self.unfinished.start.index)
 
     async def _lacks_records(self) -> bool:
@@ -159,7 +159,7 @@ class Comparison:
         landings = (await self.landings()).own
         if not await self._origin.has_fence():
             return Trace(fence, pins, landings, refs="gone")
-        went_back = await self._lineage.are_older_than(self.sighting, fence, pins)
+        went_back = await self._lineage.are_older_than(self.high_water, fence, pins)
         if went_back or not has_heard_all or await self._lineage.is_stale(fence, pins, mark, landings):
             return Trace(fence, pins, landings, refs="stale")
         return Trace(fence, pins)

@@ -1,20 +1,24 @@
 """How far each coordinator last saw the record get. The store and the origin may both have gone back."""
 
+import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 from typing import NoReturn
 
+import aiohttp
 import msgspec
 import structlog
 from msgspec import Struct
 
-from tollgate.coordinator.restore.orders import orders_of
+from tollgate.coordinator.restore.admin_commands import orders_of
 from tollgate.coordinator.restore.unfinished import UNFINISHED_KEY, is_uncompared
 from tollgate.coordinator.storage.identity import IDENTITY_KEY, read_identity
 from tollgate.core.state import State
-from tollgate.git.origin.fence import Orders
+from tollgate.git.origin.fence import AdminCommands
+from tollgate.protocol.connection import LINK_ERRORS
 from tollgate.runtime.idleness import rest
+from tollgate.runtime.tokens import Tokens
 from tollgate.store.interface import RESTORED_KEY, Store, StoreUnavailable
 
 log = structlog.get_logger()
@@ -22,17 +26,23 @@ log = structlog.get_logger()
 FILE = "last-seen.json"
 FOLLOW_SECONDS = 0.5
 
+HIGH_WATER_PATH = "/internal/last-seen"
+# A peer is waited for this long, since all coordinators may have been started together.
+START_SECONDS, RETRY_SECONDS = 10.0, 0.1
+# If nothing marks the start as a restore, a peer that is down must not delay it for longer.
+BRIEF_SECONDS = 1.0
 
-class Sighting(Struct, frozen=True):
+
+class HighWaterMark(Struct, frozen=True):
     gate: str = ""
-    # Of an event.
+    # This is the index of the last event that was seen.
     index: int = 0
     next_change: int = 0
     last_endings: str = ""
-    orders: Orders = Orders(0)
+    orders: AdminCommands = AdminCommands(0)
 
     def is_beyond(self, state: State, began_at: int) -> bool:
-        """For a state that has pushed nothing since the event `began_at`. Standbys follow it too."""
+        """The state must have pushed nothing since the event `began_at`. Standbys follow it too."""
         return self.index > began_at and (
             self.index > state.event_index(state.index)
             or self.next_change > state.next_change
@@ -42,7 +52,7 @@ class Sighting(Struct, frozen=True):
 
 
 # Takes whether to wait only briefly, and the gate's id. None stands for a coordinator that gives no answer.
-AskPeers = Callable[[bool, str], Awaitable[list[Sighting | None]]]
+AskPeers = Callable[[bool, str], Awaitable[list[HighWaterMark | None]]]
 
 
 class LastSeen:
@@ -51,13 +61,13 @@ class LastSeen:
     def __init__(self, folder: Path, ask_peers: AskPeers | None = None) -> None:
         self._path, self._ask_peers = folder / FILE, ask_peers
         self._noted: object = None
-        self._unstored: Sighting | None = None
+        self._unstored: HighWaterMark | None = None
 
-    def read(self, gate: str) -> Sighting:
+    def read(self, gate: str) -> HighWaterMark:
         with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
-            if (found := msgspec.json.decode(self._path.read_bytes(), type=Sighting)).gate == gate:
+            if (found := msgspec.json.decode(self._path.read_bytes(), type=HighWaterMark)).gate == gate:
                 return found
-        return Sighting()
+        return HighWaterMark()
 
     def note(self, gate: str, state: State, stored: int) -> None:
         """It keeps nothing beyond the event `stored`, or a crash would look like a store that went back."""
@@ -65,15 +75,17 @@ class LastSeen:
         if not self._unstored and self._has_news(state):
             self._noted = _essence(state)
             index = state.event_index(state.index)
-            self._unstored = Sighting(gate, index, state.next_change, state.last_endings, orders_of(state))
+            self._unstored = HighWaterMark(
+                gate, index, state.next_change, state.last_endings, orders_of(state)
+            )
             self._write_if(stored)
 
     async def learn_from_peers(self, gate: str) -> bool:
-        """Returns whether `read` now gives the latest sighting of all coordinators."""
+        """Returns whether `read` now gives the highest mark of all coordinators."""
         answers = await self._ask_peers(False, gate) if self._ask_peers else []
-        for sighting in filter(None, answers):
-            if sighting.gate == gate:
-                self._write(sighting)
+        for high_water in filter(None, answers):
+            if high_water.gate == gate:
+                self._write(high_water)
         return all(each and each.index <= self.read(gate).index for each in answers)
 
     async def has_a_peer_seen_more(self, gate: str, state: State, began_at: int) -> bool:
@@ -81,13 +93,13 @@ class LastSeen:
         return any(each and each.gate == gate and each.is_beyond(state, began_at) for each in answers)
 
     async def follow(self, store: Store, copy: Callable[[], State | None]) -> NoReturn:
-        """For a standby."""
+        """A standby notes how far its copy of the state has got."""
         while True:
             await rest(FOLLOW_SECONDS)
             if (state := copy()) and self._has_news(state):
                 with contextlib.suppress(StoreUnavailable):
                     row, restored, unfinished = await store.get([IDENTITY_KEY, RESTORED_KEY, UNFINISHED_KEY])
-                    # The leader of an old store has yet to ask for the sighting from before.
+                    # The leader of an old store has yet to ask for the mark from before.
                     if row and not (restored or is_uncompared(unfinished)) and state is copy():
                         self.note(read_identity(row)[0], state, state.event_index(state.index))
 
@@ -95,15 +107,15 @@ class LastSeen:
         return state.known_below is None and _essence(state) != self._noted
 
     def _write_if(self, stored: int) -> None:
-        if (sighting := self._unstored) and sighting.index <= stored:
+        if (high_water := self._unstored) and high_water.index <= stored:
             self._unstored = None
-            self._write(sighting)
+            self._write(high_water)
 
-    def _write(self, sighting: Sighting) -> None:
+    def _write(self, high_water: HighWaterMark) -> None:
         partial = self._path.with_suffix(".new")
-        if sighting.index > self.read(sighting.gate).index:
+        if high_water.index > self.read(high_water.gate).index:
             try:
-                partial.write_bytes(msgspec.json.encode(sighting))
+                partial.write_bytes(msgspec.json.encode(high_water))
                 partial.replace(self._path)
             except OSError as error:
                 log.warning("can't note how far the record has got", error=str(error))
@@ -111,3 +123,26 @@ class LastSeen:
 
 def _essence(state: State) -> object:
     return state.next_change, state.last_endings, state.orders_index
+
+
+async def high_water_marks_at(
+    session: aiohttp.ClientSession, tokens: Tokens, urls: Iterable[str], is_brief: bool, gate: str
+) -> list[HighWaterMark | None]:
+    """Asks the other coordinators, since this one may have been down for long. None stands for no answer."""
+
+    async def ask(url: str) -> HighWaterMark:
+        while True:
+            with contextlib.suppress(*LINK_ERRORS, msgspec.DecodeError):
+                async with session.get(url, params={"gate": gate}, headers=tokens.header("cluster")) as reply:
+                    if reply.ok:
+                        return msgspec.json.decode(await reply.read(), type=HighWaterMark)
+            await asyncio.sleep(RETRY_SECONDS)
+
+    async def in_time(url: str) -> HighWaterMark | None:
+        with contextlib.suppress(TimeoutError):
+            return await asyncio.wait_for(
+                ask(url + HIGH_WATER_PATH), BRIEF_SECONDS if is_brief else START_SECONDS
+            )
+        return None
+
+    return await asyncio.gather(*map(in_time, urls))

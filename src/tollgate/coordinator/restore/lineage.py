@@ -4,18 +4,18 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from tollgate.base.gates import repository_of
-from tollgate.coordinator.restore.last_seen import Sighting
+from tollgate.coordinator.restore.last_seen import HighWaterMark
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.identity import Identity
 from tollgate.core.state import State
 from tollgate.git.commits import LandingCommit
 from tollgate.git.merge.merger import Merger
-from tollgate.git.merge.remaking import is_faithful
+from tollgate.git.merge.undone import is_faithful
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.fence import Fence, Owner, fences_by_branch
+from tollgate.git.origin.landings import MOST_RELINKED
 from tollgate.git.origin.origin import Origin
 from tollgate.git.origin.pins import Pin
-from tollgate.git.origin.relinking import MOST_RELINKED
 from tollgate.store.interface import RestoreMark
 
 # The last change that both records know is looked for among so many ids.
@@ -80,7 +80,7 @@ class Lineage:
         return fence.owner.gate == self._identity.owner.gate and await self._origin.has_fence()
 
     async def unproven_repository(self, fence: Fence, *, is_named: bool, is_restored: bool) -> str | None:
-        """For data that does not name its repository. A mirror of that has the gate's refs too."""
+        """Old data does not name its repository, and a mirror of that has the gate's refs too."""
         # After a restore, nothing lands until an admin has checked the queue anyway.
         may_land_unasked = bool(self._state.queue) and not is_restored
         has_fence = await self._has_own_fence(fence)
@@ -116,7 +116,7 @@ class Lineage:
         )
 
     async def fork(self, fence: Fence, pins: Sequence[Pin]) -> str | None:
-        """For a copy of the gate that holds the branch. It may have done what the origin never heard of."""
+        """A copy of the gate that holds the branch may have done what the origin never heard of."""
         state = self._state
         end = min(state.next_change, next_change_of(fence, pins))
         first = max(1, end - COMPARED_IDS)
@@ -160,7 +160,7 @@ class Lineage:
             return True
         return await self._lacks_landing(fence, pins, landings)
 
-    async def are_older_than(self, seen: Sighting, fence: Fence, pins: Sequence[Pin]) -> bool:
+    async def are_older_than(self, seen: HighWaterMark, fence: Fence, pins: Sequence[Pin]) -> bool:
         """The refs may have gone back to the very time of the backup, which then can't tell."""
         if next_change_of(fence, pins) < seen.next_change:
             return True

@@ -1,7 +1,6 @@
 """Puts back on record what a restored store lacks, from the origin's endings, trailers and pins."""
 
 import asyncio
-import math
 from collections.abc import Iterable, Mapping, Sequence, Set
 from typing import Literal, NamedTuple
 
@@ -9,18 +8,23 @@ import structlog
 from msgspec.structs import replace
 
 from tollgate.base.errors import Conflict
-from tollgate.coordinator.restore import appeals, orders
+from tollgate.coordinator.restore import admin_commands
+from tollgate.coordinator.restore.doubts import (
+    LaterApprovals,
+    appeal_revisions,
+    doubtful_returns,
+    older_than_a_withdrawal,
+    was_stopped,
+)
 from tollgate.coordinator.restore.lineage import is_cherry_picked, next_change_of
 from tollgate.coordinator.restore.restore_notes import RestoreNotes
-from tollgate.coordinator.restore.stray_pins import LaterApprovals, older_than_a_withdrawal
 from tollgate.coordinator.storage.archive import Archive, BuildRow, decider_rows
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.identity import Identity
 from tollgate.core import records as r
+from tollgate.core.explain.id_lists import listed
 from tollgate.core.gate import REACHED_AT_ONCE, Gate
-from tollgate.core.id_lists import listed
-from tollgate.core.limits import MOST_FORCED_OFF
-from tollgate.core.model import Approval, Change, Ending
+from tollgate.core.model import MOST_FORCED_OFF, Approval, Change, Ending
 from tollgate.core.requests import Requests, queued_as
 from tollgate.core.state import BUILD_ID_GAP
 from tollgate.git.commits import LandingCommit
@@ -28,6 +32,7 @@ from tollgate.git.mirror.lost import ends_of_lost
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.fence import Fence
 from tollgate.git.origin.pins import Pin
+from tollgate.migrate.endings import first_id_since_upgrade
 from tollgate.store.interface import RestoreMark, Store, Term
 
 log = structlog.get_logger()
@@ -52,7 +57,7 @@ class Trace(NamedTuple):
     refs: Literal["current", "stale", "gone"] = "current"
     # Landings that may be this gate's, or another's.
     unnamed: Sequence[LandingCommit] = ()
-    # As `Lineage.altered`.
+    # These squashes differ from what their changes give when they are merged again.
     altered: Set[str] = frozenset()
 
 
@@ -89,7 +94,8 @@ class Recovery:
         )
         ids = (each.id for landed in trace.landings for each in landed.changes)
         next_change = _beyond(ids, changes, CHANGE_ID_GAP)
-        next_change += 0 if trace.refs == "current" and not mark.dry_run else CHANGE_ID_GAP
+        if trace.refs != "current" or mark.dry_run:
+            next_change += CHANGE_ID_GAP
         builds = max([state.next_build, fence.mark.next_build, *(each.next_build for each in earlier)])
         next_build = _beyond((each.build for each in trace.landings), builds, BUILD_ID_GAP) + BUILD_ID_GAP
         index = max(
@@ -109,7 +115,7 @@ class Recovery:
         """
         state = self._state
         lost_ids = range(state.known_below or state.next_change, state.next_change)
-        for record in appeals.revisions(state, trace.endings, self._now()):
+        for record in appeal_revisions(state, trace.endings, self._now()):
             self._write(record)
         await self._recover(trace.endings)
         # Main may hold another gate's commits too. A pin or an ending has the better claim to an id.
@@ -148,15 +154,15 @@ class Recovery:
         await self._engine.stored()
         self._engine.keep_in_one_append()
         seen = self._notes.last_seen.read(self._identity.owner.gate)
-        told = orders.with_sighted(state, trace.fence.orders, seen.orders)
+        told = admin_commands.with_last_seen(state, trace.fence.orders, seen.orders)
         unconfirmed = told.untraced if told.index > state.orders_index else state.untraced
         overtaken = (id for id in older_than_a_withdrawal(trace.pins, trace.endings) if id in lost_ids)
         doubted = {*untraced, *unconfirmed, *overtaken}
         untraced = [id for id in state.queue if state.stale_refs or id in doubted]
         refs_are_current = not state.stale_refs and trace.refs == "current"
-        for record in appeals.doubts(state, trace.endings, self._now(), refs_are_current=refs_are_current):
+        for record in doubtful_returns(state, trace.endings, self._now(), refs_are_current=refs_are_current):
             self._write(record)
-        records = list(orders.catching_up(state, told, self._now(), self._now.time_of_day()))
+        records = list(admin_commands.catching_up(state, told, self._now(), self._now.time_of_day()))
         for record in records:
             self._write(record)
         if forced_off:
@@ -208,7 +214,7 @@ class Recovery:
         return is_wanted and landed.gate in ("", self._identity.owner.gate)
 
     def _endings_of(self, landed: LandingCommit, *, is_altered: bool) -> Iterable[Ending]:
-        """For a landing whose own ending the origin lacks. The trailers name little more than the change."""
+        """Makes up for endings that the origin lacks. The trailers name little more than the change."""
         now = self._now()
         if not self.may_use(landed):
             return
@@ -277,7 +283,7 @@ class Recovery:
             known = {change.id: change for change in await self._archive.changes(named)}
             new = [each for each in batch if not (each.id in known or each.key in keys)]
             for each in new:
-                if not (self._is_queued(each.commit) or appeals.was_stopped(each, known)):
+                if not (self._is_queued(each.commit) or was_stopped(each, known)):
                     approval = _as_of_now(each, known, landed_before)
                     if not later.disprove(approval):
                         self._engine.request(Requests.approve, approval, times[each.id])
@@ -338,14 +344,3 @@ def _pause_reason(queued: Sequence[int], unknown: Sequence[int], unnamed: Sequen
         )
     parts.append("Check them, then resume." if queued or unknown or unnamed else "Resume when you are ready.")
     return " ".join(parts)
-
-
-def first_id_since_upgrade(endings: Sequence[Ending], queued: Iterable[Approval]) -> float:
-    """Endings from before format 4 don't say who was queued, but they came before all that is of format 4."""
-    last_old = max((each.change.id for each in endings if not each.change.next_change), default=0)
-    later = [each.change.next_change for each in endings]
-    # No approval had that field before.
-    later += (
-        each.id for each in (*queued, *(each.change for each in endings)) if each.title_given is not None
-    )
-    return min((id for id in later if id > last_old), default=math.inf)

@@ -6,20 +6,22 @@ That is a dry run's withdrawals, and how far each restore has skipped the ids.
 import asyncio
 import contextlib
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import NoReturn
 
 import msgspec
 import structlog
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tollgate.base.errors import TollgateError
-from tollgate.coordinator.restore.endings import ending_of
 from tollgate.coordinator.restore.last_seen import AskPeers, LastSeen
+from tollgate.coordinator.storage.archive import BuildRow, kept_paths
 from tollgate.coordinator.storage.identity import IDENTITY_KEY, read_identity
 from tollgate.coordinator.storage.snapshots import load_snapshot, replay
-from tollgate.core.model import Ending
+from tollgate.core.landing.endings import foreseen_endings
+from tollgate.core.model import Change, Ending, Landing
 from tollgate.core.records import Record, Restored, Withdrawn
 from tollgate.core.state import State
 from tollgate.store.disk import sync
@@ -59,7 +61,7 @@ class RestoreNotes:
             log.warning("can't keep a note for a restore", error=str(error))
 
     def withdrawals(self, gate: str) -> list[Ending]:
-        """In order of id."""
+        """They come in the order of their ids."""
         found = {each.withdrawal.change.id: each.withdrawal for each in self._read(gate) if each.withdrawal}
         return [found[id] for id in sorted(found)]
 
@@ -120,3 +122,22 @@ class DryRunNotes(RestoreNotes):
             with contextlib.suppress(Exception):
                 await asyncio.wait_for(read_on(), LAST_READ_SECONDS)
             raise
+
+
+def endings_of_push(state: State, landing: Landing, commits: Sequence[str], now: float) -> list[Ending]:
+    """Returns the endings as they will be if the push of these commits happens."""
+    return [
+        ending_of(each, BuildRow.of(state, state.builds[each.build or 0]))
+        for each in foreseen_endings(state, landing, commits, now)
+    ]
+
+
+def ending_of(change: Change, row: BuildRow | None = None) -> Ending:
+    """What is kept of an ended change outside the store, so that a restore can put it back on record."""
+    ending = Ending(replace(change, paths=kept_paths(change), builds=[], candidates=[]))
+    if row is None:
+        return ending
+    # Whoever can read the repository can read this, and a job's output may hold a secret.
+    results = [replace(result, excerpt="") for result in row.build.results]
+    build = replace(row.build, results=results, symptoms=[])
+    return replace(ending, build=build, tree=row.tree, conflicts=row.conflicts, ahead_runs=row.ahead_runs)

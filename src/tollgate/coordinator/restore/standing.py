@@ -1,8 +1,13 @@
 """What a store is to the origin's refs. Pure: `Comparison` reads the facts, and `Takeover` acts."""
 
-from msgspec import Struct
+import hashlib
+from collections.abc import Iterable
+from pathlib import Path
 
-from tollgate.coordinator.restore.homes import is_elsewhere
+from msgspec import Struct
+from yarl import URL
+
+from tollgate.base.config import Config
 from tollgate.coordinator.restore.unfinished import Start
 from tollgate.git.origin.fence import Home, Owner
 from tollgate.store.interface import RestoreMark
@@ -31,7 +36,7 @@ class Facts(Struct, frozen=True, kw_only=True):
     # Where the record stood before the terms that never compared it.
     start: Start
     last_epoch: int
-    # As `Identity.replaced_epoch`.
+    # This store has replaced another copy, whose last fence had this epoch.
     replaced_epoch: int = 0
     mark: RestoreMark | None = None
     # This process saw the last leader renew its lease in this very store, which was not refused.
@@ -135,3 +140,30 @@ def _has_moved(facts: Facts) -> bool:
     if facts.was_standby and refs.fence_epoch == facts.last_epoch:
         return False
     return refs.holder == facts.own and is_elsewhere(facts.home, refs.home)
+
+
+def home_of(config: Config) -> Home:
+    """Where a gate runs. Nothing else tells a restart from a copy of a store that lacks no record."""
+    cluster = config.cluster
+    members = cluster.stores.values()
+    places = _addresses(members) or [str(Path(cluster.sqlite_file).resolve())]
+    return Home(
+        store=" ".join(_digest(config.gate, each) for each in places),
+        coordinators=" ".join(map(_digest, _addresses(cluster.coordinators.values()))),
+    )
+
+
+def is_elsewhere(own: Home | None, holders: Home | None) -> bool:
+    """Two gates can't share a member, or all coordinators. Before 0.6.0 a fence named no home."""
+    if not (own and holders):
+        return False
+    has_another_store = set(own.store.split()).isdisjoint(holders.store.split())
+    return has_another_store and own.coordinators != holders.coordinators
+
+
+def _addresses(urls: Iterable[str]) -> list[str]:
+    return sorted(f"{url.host}:{url.port}{url.path}" for url in map(URL, urls))
+
+
+def _digest(*words: str) -> str:
+    return hashlib.sha256(repr(words).encode()).hexdigest()[:16]

@@ -13,12 +13,12 @@ UNFINISHED_KEY = "unfinished-takeover"
 
 class Start(Struct, frozen=True):
     epoch: int
-    # Of an event.
+    # This is the index of the last event before those terms.
     index: int
 
 
 class _Row(Struct, frozen=True):
-    # Of the term that wrote it. A later term of an earlier release would have left it there.
+    # This term wrote the row. A later term of an earlier release would have left it there.
     epoch: int
     # Nobody has adopted the pins of this epoch, or of any later one.
     pins_from: int
@@ -31,7 +31,7 @@ def is_uncompared(row: bytes | None) -> bool:
 
 
 def start_of(row: bytes | None, end: Start) -> Start:
-    """For a record that has got to `end`."""
+    """Returns where a record that has got to `end` stood before its unfinished terms."""
     found = msgspec.json.decode(row, type=_Row) if row else None
     return found.uncompared if found and found.uncompared and found.epoch >= end.epoch else end
 

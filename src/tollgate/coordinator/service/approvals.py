@@ -1,49 +1,92 @@
-"""The requests that put a commit in the queue: approve, retry and revert."""
+"""The requests that put a commit in the queue: approve, retry and revert.
+
+There are two entrances. Each applies the forge's rules, and hands `Intake` a `VettedApproval`.
+
+    a request to the API ─> Approvals ─┬─> Intake ─> Admission
+    a pull request ───────> Bridge ────┘
+
+`Approvals` asks the bridge about the forge's rules. The bridge knows only `Intake`.
+"""
 
 import contextlib
 import math
 import secrets
-from collections.abc import Callable, Sequence, Set
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
 from tollgate.api.schemas import Actions, ApprovalRequest, ChangeView, Retried, RetryRequest
 from tollgate.base.errors import ClassFull, Conflict, TollgateError
 from tollgate.coordinator.approvals.admission import Admission
-from tollgate.coordinator.approvals.places import Places
-from tollgate.coordinator.approvals.retry import Renewal, Retry
+from tollgate.coordinator.approvals.class_caps import ClassCaps
+from tollgate.coordinator.approvals.retry import Reapproval, Retry
 from tollgate.coordinator.approvals.reverts import Reverts
-from tollgate.coordinator.service.commands import THE_GATE, Commands
+from tollgate.coordinator.service.commands import THE_GATE, Commands, Owners
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.late_requests import require_date
-from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.views import Views
 from tollgate.core.appeals.model import RETURN_KEY_PREFIX
 from tollgate.core.classes.membership import Asker, classify, never_held
 from tollgate.core.model import REPLACED_BY_RETRY, REVERT_KEY_PREFIX, Membership
 from tollgate.forge.bridge import Bridge
-from tollgate.forge.interface import Pull
+from tollgate.forge.interface import Pull, VettedApproval
 from tollgate.runtime.tasks import all_of
 from tollgate.runtime.tokens import Caller, Forbidden
 
 
 @dataclass
-class Approvals:
+class Intake:
+    """Gives a vetted approval its class, has it admitted, and answers once that is stored."""
+
     _guard: AnswerGuard
     _views: Views
-    _queries: Queries
     _admission: Admission
+
+    @property
+    def places(self) -> ClassCaps:
+        return self._admission.places
+
+    async def admit(
+        self, vetted: VettedApproval, member: Membership | None, *, is_undated: bool = False
+    ) -> tuple[ChangeView, bool]:
+        async with self._guard.changing():
+            change, created = await self._admission.submit(vetted, member=member, is_undated=is_undated)
+            await self._guard.until_saved(change)
+            return self._views.change(change), created
+
+    async def approve_pull_request(self, vetted: VettedApproval, pull: Pull) -> ChangeView:
+        """If its class is full, the pull request keeps its turn, since nobody will repeat the request."""
+        try:
+            return (await self.admit(vetted, self.classify(vetted.by, pull)))[0]
+        except ClassFull as full:
+            self.places.keep_waiting(pull.number, full.name, vetted.request.commit)
+            raise
+
+    def cap_for(self, approver: str, pull: Pull) -> float:
+        return member.cap if (member := self.classify(approver, pull)) else math.inf
+
+    def classify(
+        self, approver: str, pull: Pull | None, also_known_as: frozenset[str] = frozenset()
+    ) -> Membership | None:
+        author, labels = (pull.author, pull.labels) if pull else ("", ())
+        return classify(self.places.classes, Asker(approver, also_known_as, author, labels))
+
+
+@dataclass
+class Approvals:
+    _guard: AnswerGuard
+    _queries: Queries
+    _intake: Intake
     _reverts: Reverts
     _make_retry: Callable[[RetryRequest], Retry]
     _owners: Owners
     _commands: Commands
-    # Set if a forge is connected.
-    bridge: Bridge | None = None
+    _bridge: Bridge | None
 
     @property
-    def places(self) -> Places:
-        return self._admission.places
+    def places(self) -> ClassCaps:
+        return self._intake.places
 
     async def approve(
         self,
@@ -51,108 +94,57 @@ class Approvals:
         by: Caller = THE_GATE,
         pull: int | None = None,
         *,
-        needs: Sequence[int] = (),
-        within: Set[str] | None = None,
-        asked_at: float | None = None,
-        is_revert: bool = False,
         is_undated: bool = False,
-        renews_revert: bool = False,
     ) -> tuple[ChangeView, bool]:
-        """An admin's approval is not vetted. It is held to a pull request only if it names one."""
-        if request.key.startswith(REVERT_KEY_PREFIX) and not (
-            is_revert or await self._queries.by_key(request.key)
-        ):
-            raise TollgateError(f"keys that begin with `{REVERT_KEY_PREFIX}` are for the gate's own reverts")
-        if request.key.startswith(RETURN_KEY_PREFIX) and not await self._queries.by_key(request.key):
-            raise TollgateError(f"keys that begin with `{RETURN_KEY_PREFIX}` are for the gate's own retries")
-        places, is_exempt, read = self.places, is_revert or renews_revert, None
-        if self.bridge and not is_exempt and (waiting := places.still_waiting(request.commit, by.name)):
+        """Returns the change, and whether this request made it."""
+        for prefix, use in ((REVERT_KEY_PREFIX, "reverts"), (RETURN_KEY_PREFIX, "retries")):
+            if request.key.startswith(prefix) and not await self._queries.by_key(request.key):
+                raise TollgateError(f"keys that begin with `{prefix}` are for the gate's own {use}")
+        return await self._vet_and_admit(VettedApproval(request, by.name, pull), by, is_undated=is_undated)
+
+    async def _vet_and_admit(
+        self, approval: VettedApproval, by: Caller, *, is_revert: bool = False, is_undated: bool = False
+    ) -> tuple[ChangeView, bool]:
+        """`approval` has yet to meet the forge's rules. A revert never waits for a place in its class."""
+        request, bridge, pull = approval.request, self._bridge, None
+        if bridge and not is_revert and (waiting := self.places.still_waiting(request.commit, by.name)):
             async with self._guard.changing():
-                await places.refuse_again(request, waiting)
-        if self.bridge and not await self._queries.by_key(request.key):
-            # The forge is asked later, so whatever it does not show yet comes after this.
-            asked_at = asked_at or self.bridge.now()
-            if by.right != "admin":
-                read, beneath = await self.bridge.vet(request)
-                pull, needs = read.number, (*needs, *beneath)
-            elif not pull:
-                await self.bridge.require_unheld(request.commit)
-            elif places.classes:
-                read = await self.bridge.read(pull)
-        member = self._classify(by.name, read, by.known_as | by.groups)
-        member = member and (never_held(member) if is_exempt else member)
-        change, created = await self._admit(
-            request, by.name, pull, needs, asked_at if pull else None, within, member, is_undated
-        )
-        if self.bridge and created:
-            self.bridge.adopt(change)
+                await self.places.refuse_again(request, waiting)
+        if bridge and not await self._queries.by_key(request.key):
+            approval, pull = await self._vet(bridge, approval, by)
+        if not approval.pull:
+            approval = approval._replace(asked_at=None)
+        member = self._intake.classify(by.name, pull, by.known_as | by.groups)
+        if member and is_revert:
+            member = never_held(member)
+        change, created = await self._intake.admit(approval, member, is_undated=is_undated)
+        if bridge and created:
+            bridge.adopt(change)
         return change, created
 
-    async def approve_pull_request(
-        self,
-        request: ApprovalRequest,
-        by: str,
-        pull: Pull,
-        needs: Sequence[int],
-        within: Set[str],
-        asked_at: float | None = None,
-    ) -> ChangeView:
-        """For the forge's bridge, which has just applied the forge's rules. `by` is a person there."""
-        assert self.bridge
-        asked_at, member = asked_at or self.bridge.now(), self._classify(by, pull)
-        try:
-            return (await self._admit(request, by, pull.number, needs, asked_at, within, member))[0]
-        except ClassFull as full:
-            self.places.keep_waiting(pull.number, full.name, request.commit)
-            raise
-
-    def cap_for(self, approver: str, pull: Pull) -> float:
-        return member.cap if (member := self._classify(approver, pull)) else math.inf
-
-    def _classify(
-        self, approver: str, pull: Pull | None, also_known_as: frozenset[str] = frozenset()
-    ) -> Membership | None:
-        author, labels = (pull.author, pull.labels) if pull else ("", ())
-        return classify(self.places.classes, Asker(approver, also_known_as, author, labels))
-
-    async def _admit(
-        self,
-        request: ApprovalRequest,
-        by: str,
-        pull: int | None,
-        needs: Sequence[int],
-        asked_at: float | None,
-        within: Set[str] | None,
-        member: Membership | None,
-        is_undated: bool = False,
-    ) -> tuple[ChangeView, bool]:
-        async with self._guard.changing():
-            change, created = await self._admission.submit(
-                request,
-                by,
-                pull,
-                needs=needs,
-                asked_at=asked_at,
-                within=within,
-                is_undated=is_undated,
-                member=member,
-            )
-            await self._guard.until_saved(change)
-            return self._views.change(change), created
+    async def _vet(
+        self, bridge: Bridge, approval: VettedApproval, by: Caller
+    ) -> tuple[VettedApproval, Pull | None]:
+        """An admin may pass the forge's rules, and is held to a pull request only by naming one."""
+        # The forge is asked later, so whatever it does not show yet comes after this.
+        approval = approval._replace(asked_at=approval.asked_at or bridge.now())
+        if by.right != "admin":
+            pull, beneath = await bridge.vet(approval.request)
+            return approval._replace(pull=pull.number, needs=(*approval.needs, *beneath)), pull
+        if not approval.pull:
+            await bridge.require_unheld(approval.request.commit)
+        elif self.places.classes:
+            return approval, await bridge.read(approval.pull)
+        return approval, None
 
     async def retry(self, request: RetryRequest, by: Caller) -> Retried:
-        async def renew(each: Renewal) -> tuple[ChangeView, bool]:
-            if self.bridge and not await self._queries.by_key(each.request.key):
-                await self.bridge.require_not_taken_off(each.within, each.approved_at)
-            return await self.approve(
-                each.request,
-                by,
-                each.pull,
-                needs=each.needs,
-                within=each.within,
-                asked_at=each.asked_at,
-                renews_revert=each.is_revert,
+        async def renew(each: Reapproval) -> tuple[ChangeView, bool]:
+            if self._bridge and not await self._queries.by_key(each.request.key):
+                await self._bridge.require_not_taken_off(each.within, each.approved_at)
+            approval = VettedApproval(
+                each.request, by.name, each.pull, each.needs, each.within, each.asked_at
             )
+            return await self._vet_and_admit(approval, by, is_revert=each.is_revert)
 
         async def carry_out(retry: Retry) -> Retried | ClassFull:
             await retry.choose(objection)
@@ -161,7 +153,7 @@ class Approvals:
             # A stack's pull requests may be of several classes, and no child may pass a parent that is held.
             may_differ = by.right != "admin" or bool(self.places.classes)
             try:
-                return await retry.approve(renew, vetted=bool(self.bridge) and may_differ)
+                return await retry.approve(renew, vetted=bool(self._bridge) and may_differ)
             except ClassFull as full:
                 # What it has queued so far may have stranded children.
                 return full
@@ -206,9 +198,9 @@ class Approvals:
         return await self._queries.change(revert.id)
 
     async def revert(self, id: int, by: Caller, replaces: int | None = None) -> tuple[ChangeView, bool]:
-        if self.bridge and by.right != "admin":
+        if self._bridge and by.right != "admin":
             raise Forbidden("a revert skips the forge's review, so it needs an admin: or open a pull request")
         async with self._reverts.lock:
             async with self._guard.changing():
                 request = await self._reverts.prepare(await self._guard.settled_change(id), by.name, replaces)
-            return await self.approve(request, by, is_revert=True)
+            return await self._vet_and_admit(VettedApproval(request, by.name), by, is_revert=True)

@@ -7,34 +7,68 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from tollgate.api.headers import BEHIND_A_PUSH
+from tollgate.api.client import BEHIND_A_PUSH
 from tollgate.api.schemas import Actions, ChangeView, Status
 from tollgate.base.errors import Conflict, NotFound, Unavailable
+from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.landing.branch_state import UNCOMPARED
 from tollgate.coordinator.landing.held_orders import HeldPause, HeldWithdrawal
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
-from tollgate.coordinator.restore.orders import is_promoted
+from tollgate.coordinator.restore.admin_commands import is_promoted
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.late_requests import require_date
-from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.views import Views
+from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.model import REPLACED_BY_RETRY, Change
+from tollgate.core.landing.urgency import was_named
+from tollgate.core.model import REPLACED_BY_RETRY, Change, approvers_of, caseless, owners_on_record
 from tollgate.core.requests import LandingUnderWay, Requests, SeveralPauses
-from tollgate.core.urgency import was_named
-from tollgate.git.mirror.path_check import MOST_PATHS
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.mirror.surveyor import MOST_PATHS
 from tollgate.pool.executor import Executor
-from tollgate.runtime.tokens import Caller
+from tollgate.runtime.tokens import Caller, Forbidden
 
 # A withdrawal or a promotion waits this long for a push under way, and is then refused.
 LANDING_SECONDS = 5.0
-# For what the gate does of its own accord.
+# This is the caller when the gate acts of its own accord.
 THE_GATE = Caller("", "admin")
 
 
 @dataclass
+class Owners:
+    """An approver who signed in may withdraw or retry only the changes that they wrote or approved."""
+
+    _mirror: Mirror
+    _archive: Archive
+    _history: HistoryQueries
+
+    async def objection(self, caller: Caller, change: Change) -> Forbidden | None:
+        names = caller.known_as
+        if caller.right == "admin" or not names or await self._owns(names, change):
+            return None
+        return Forbidden(
+            f"{caller.name} neither wrote nor approved change {change.id}: ask someone who did, or an admin"
+        )
+
+    async def _owns(self, names: frozenset[str], change: Change) -> bool:
+        if names & owners_on_record(change):
+            return True
+        if change.author_address is None and await self._fetch_authors_address(change) in names:
+            return True
+        # A retry is a new change, of a commit that others have approved.
+        await self._history.require_changes_from(1)
+        ids = (await self._history.attempts(change.commit)).ids
+        earlier = await self._archive.changes([id for id in ids if id < change.id])
+        return any(names & approvers_of(each) for each in earlier)
+
+    async def _fetch_authors_address(self, change: Change) -> str | None:
+        is_gone = await self._mirror.fetch([change.commit])
+        return None if is_gone else caseless(self._mirror.objects.author_address_of(change.commit))
+
+
+@dataclass(frozen=True)
 class Commands:
     _engine: Engine
     _guard: AnswerGuard
@@ -45,7 +79,7 @@ class Commands:
     _pool: Executor
     _owners: Owners
     _until_all_know_drains: Callable[[], Awaitable[None]]
-    # Set if a forge is connected.
+    # This asks the forge. The forge's own withdrawals go through a `Commands` without it.
     call_off_return: Callable[[ChangeView], Awaitable[ChangeView | None]] | None = None
 
     async def actions(self, id: int, by: Caller) -> Actions:
@@ -65,7 +99,7 @@ class Commands:
             return offered
 
     def _edits_jobs(self, change: Change) -> bool:
-        """As far as is known. The paths of a large change are only a sample."""
+        """It may miss an edit, since the paths of a large change are only a sample."""
         state, path = self._engine.state, self._engine.view.job_sets.main.jobs_file
         candidates = filter(None, map(state.candidates.get, change.candidates))
         return bool(path) and (path in change.paths or any(each.replaces for each in candidates))

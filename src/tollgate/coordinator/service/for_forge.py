@@ -6,8 +6,11 @@ from dataclasses import dataclass
 from tollgate.base.errors import Conflict, TollgateError
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.merging.assembler import Assembler
-from tollgate.coordinator.service.gate_service import GateService
-from tollgate.core.sides.model import NEEDS_NO_JOB
+from tollgate.coordinator.service.approvals import Intake
+from tollgate.coordinator.service.commands import Commands
+from tollgate.coordinator.service.queries import Queries
+from tollgate.coordinator.service.tries import Tries
+from tollgate.core.side_builds.model import NEEDS_NO_JOB
 from tollgate.core.state import State
 from tollgate.git.commits import parse_landed
 from tollgate.git.merge.merge_tree import Conflicted
@@ -21,17 +24,18 @@ RECENT_RESULTS = 50
 
 
 class ServiceForForge:
-    def __init__(self, service: GateService, state: State) -> None:
+    def __init__(
+        self, intake: Intake, commands: Commands, queries: Queries, tries: Tries, state: State
+    ) -> None:
         self._state = state
-        approvals, commands, queries, *_ = service
         # The last leader may have gone between one of the latest results and the telling of it.
-        self._told = {*[*state.sides.ended][:-RECENT_RESULTS]}
-        self.approve_pull_request, self.cap_for = approvals.approve_pull_request, approvals.cap_for
-        self.pulls_due, self.stop_waiting = approvals.places.pulls_due, approvals.places.stop_waiting
+        self._told = {*[*state.side_builds.ended][:-RECENT_RESULTS]}
+        self.approve_pull_request, self.cap_for = intake.approve_pull_request, intake.cap_for
+        self.pulls_due, self.stop_waiting = intake.places.pulls_due, intake.places.stop_waiting
         self.withdraw, self.hold = commands.withdraw, commands.hold
         self.change, self.by_key, self.changes = queries.change, queries.by_key, queries.changes
         self.latest, self.bringers = queries.latest, queries.bringers
-        self.latest_of, self.tries = queries.latest_of, service.tries
+        self.latest_of, self.tries = queries.latest_of, tries
         self.story, self.status = queries.story, queries.status
 
     @property
@@ -39,7 +43,7 @@ class ServiceForForge:
         return self._state.restored_at
 
     def newly_advised(self) -> list[int]:
-        ended = self._state.sides.ended
+        ended = self._state.side_builds.ended
         new, self._told = [ended[id] for id in ended.keys() - self._told], {*ended}
         return sorted({each.change for each in new if each.change and each.note != NEEDS_NO_JOB})
 

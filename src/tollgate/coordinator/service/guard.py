@@ -12,7 +12,7 @@ from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change
-from tollgate.core.pause_wording import pause_in_words
+from tollgate.core.pausing.wording import pause_in_words
 from tollgate.runtime.turns import thin_out
 
 CONFIRM_SECONDS = 5.0
@@ -33,7 +33,10 @@ class AnswerGuard:
     async def confirmed(
         self, *, caught_up: bool = True, order: HeldOrder | None = None
     ) -> AsyncIterator[None]:
-        """A refusal is confirmed too: a deposed leader would give wrong ones."""
+        """Holds the answer back until a write to the store has shown that this process still leads.
+
+        A refusal waits too, since a deposed leader would give wrong ones.
+        """
         if self._engine.trouble:
             raise Unavailable(self._engine.trouble)
         if caught_up and not self._takeover.may_answer:
@@ -82,7 +85,7 @@ class AnswerGuard:
             yield
 
     def posting(self) -> contextlib.AbstractAsyncContextManager[None]:
-        """For webhooks. What may be a copy of a live gate must not speak in that gate's name."""
+        """Guards a webhook, since what may be a copy of a live gate must not speak in that gate's name."""
         return self.confirmed(caught_up=False) if self._takeover.is_refused_newcomer else self.changing()
 
     async def briefly_until_compared(self) -> None:
@@ -107,7 +110,7 @@ class AnswerGuard:
         return change
 
     async def settled_change(self, id: int) -> Change:
-        """For a request whose answer would give away an ending that must not be shown yet."""
+        """Raises while the origin lacks the change's ending, which the caller's answer would give away."""
         change = await self.saved_change(id)
         if id in self._engine.state.unsaved:
             raise Unavailable(f"the origin has yet to take the ending of change {id}: try again")

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 
-from tollgate.api.headers import SEEN_HEADER
+from tollgate.api.client import SEEN_HEADER
 from tollgate.base.errors import TollgateError, Undated
 from tollgate.core import records as r
 from tollgate.runtime.tokens import Caller
@@ -39,7 +39,7 @@ _ORDERS: dict[str, type[r.Fact]] = {
 
 
 def require_date(by: Caller, undoing: str) -> None:
-    """For a request that is about to undo an order which it does not name."""
+    """Call it when a request is about to undo an order that it does not name."""
     if by.is_undated:
         raise Undated(undoing)
 

@@ -192,13 +192,15 @@ class Queries:
 
     async def build(self, id: int) -> BuildView:
         async with self._guard.confirmed():
-            if (side := self._engine.state.sides.with_run(id)) and (view := run_view(self._config, side)):
+            if (side := self._engine.state.side_builds.with_run(id)) and (
+                view := run_view(self._config, side)
+            ):
                 return view
             return self._views.build(await self._build(id))
 
     async def log(self, id: int, shard: int, offset: int) -> LogChunk:
         async with self._guard.confirmed():
-            side = self._engine.state.sides.with_run(id)
+            side = self._engine.state.side_builds.with_run(id)
             build = side.run if side and side.run else (await self._build(id)).build
             if shard not in build.shard_numbers:
                 has = ", ".join(map(str, build.only)) or f"0 to {build.shards - 1}"

@@ -23,6 +23,7 @@ from tollgate.core.appeals.returns import NO_PULL_REQUEST, ONLY_ONCE, require_re
 from tollgate.core.model import Change
 from tollgate.core.requests import Requests
 from tollgate.forge.bridge import Bridge
+from tollgate.forge.interface import VettedApproval
 from tollgate.git.mirror.lost import Lost
 from tollgate.runtime.idleness import rest
 
@@ -42,11 +43,10 @@ class Returns:
     _history: HistoryQueries
     _admission: Admission
     _forced_off: Callable[[int], Awaitable[Lost]]
-    # Set if a forge is connected.
-    bridge: Bridge | None = None
-    # By change: when to try it next, and how long the wait before that is.
+    _bridge: Bridge | None
+    # Each change maps to when it is tried next, and to how long the wait before that is.
     _put_off: dict[int, tuple[float, float]] = field(default_factory=dict)
-    # Each change that waits for its parents: its pull request, and what that was last told.
+    # It has each change that waits for its parents, with its pull request and what that was last told.
     _layers: set[tuple[int, int, str | None, str]] = field(default_factory=set)
 
     def observe(self, records: Sequence[r.Record]) -> None:
@@ -70,11 +70,11 @@ class Returns:
 
     def _tell_authors(self, changes: Iterable[Change]) -> None:
         for change in changes:
-            if self.bridge and change.pull:
-                self.bridge.follow(change.id, change.pull)
+            if self._bridge and change.pull:
+                self._bridge.follow(change.id, change.pull)
 
     def _tell_layers(self, bridge: Bridge) -> None:
-        """No record names them. What they are told changes with the changes beneath them."""
+        """Tells the changes that failed for a parent. No record names them when that parent has news."""
         state = self._engine.state
         waiting = (state.changes[id] for id, appeal in state.appeals.items() if not appeal.tree)
         layers = {(each.id, each.pull, each.confirmation, each.no_return) for each in waiting if each.pull}
@@ -86,18 +86,18 @@ class Returns:
         state = self._engine.state
         while True:
             await rest(LOOK_SECONDS)
-            if self.bridge:
-                self._tell_layers(self.bridge)
+            if self._bridge:
+                self._tell_layers(self._bridge)
             won = state.indexes.won_appeals
             self._put_off = {id: times for id, times in self._put_off.items() if id in won}
             for id in sorted(won):
                 due, last_wait = self._put_off.get(id, (0, 0))
-                if id in won and due <= time.monotonic() and not await self._settle(state.changes[id]):
+                if id in won and due <= time.monotonic() and not await self._try_to_return(state.changes[id]):
                     wait = min(2 * last_wait or FIRST_RETRY_SECONDS, LONGEST_RETRY_SECONDS)
                     self._put_off[id] = time.monotonic() + wait, wait
 
-    async def _settle(self, failed: Change) -> bool:
-        """False if it must be tried again."""
+    async def _try_to_return(self, failed: Change) -> bool:
+        """Queues the change, or records why it stays out. Returns False if that must be tried again."""
         try:
             async with self._guard.changing():
                 with self._engine.faults.contained(f"the return of change {failed.id}"):
@@ -121,7 +121,7 @@ class Returns:
     async def _queue(self, failed: Change) -> None:
         require_returnable(state := self._engine.state, failed)
         parents = dict(state.appeals[failed.id].parents)
-        if failed.pull and not self.bridge:
+        if failed.pull and not self._bridge:
             raise Conflict(NO_PULL_REQUEST)
         if await self._archive.by_keys([key := return_key(failed)]):
             raise Conflict(ONLY_ONCE)
@@ -130,7 +130,7 @@ class Returns:
             if parent.state in ("failed", "withdrawn"):
                 raise Conflict(f"it depends on change {parent.id}, which has ended as {parent.state}")
         # Without a pull request, it returns only from a verdict that was still pending.
-        bridge = self.bridge if failed.pull else None
+        bridge = self._bridge if failed.pull else None
         beneath = await bridge.returns.vet(self._views.change(failed)) if bridge else ()
         await self._history.require_changes_from(failed.id)
         landed = await self._history.merged_in(set(failed.covers))
@@ -142,14 +142,8 @@ class Returns:
             ref=failed.ref,
             after=parents.get(failed.after or 0, failed.after),
         )
-        change, _ = await self._admission.submit(
-            request,
-            failed.by,
-            failed.pull,
-            needs=(*needs, *beneath),
-            asked_at=failed.asked_at,
-            within=still_approved(failed, landed, await self._forced_off(failed.id)),
-            replaces=failed,
-        )
+        within = still_approved(failed, landed, await self._forced_off(failed.id))
+        vetted = VettedApproval(request, failed.by, failed.pull, (*needs, *beneath), within, failed.asked_at)
+        change, _ = await self._admission.submit(vetted, replaces=failed)
         if bridge:
             bridge.adopt(self._views.change(change))

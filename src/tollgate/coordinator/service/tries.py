@@ -12,12 +12,12 @@ from tollgate.base.errors import Conflict, NotFound, TooMany
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.status.sides import try_view
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.sides.model import KEPT_SIDES, Side, SideRequest
+from tollgate.core.side_builds.model import KEPT_SIDES, SideBuild, SideRequest
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.pool.executor import Executor
 from tollgate.runtime.tokens import Caller, Forbidden
 
-# Of all people together.
+# All people together may have so many tries under way.
 MOST_LIVE = 500
 LONGEST_TITLE = 200
 
@@ -43,11 +43,11 @@ class Tries:
             wanted = SideRequest(
                 purpose="try", commit=request.commit, key=request.key, by=by, title=title, pull=pull
             )
-            return self._view(self._engine.submit(lambda gate, now: gate.sides.ask(now, wanted))), True
+            return self._view(self._engine.submit(lambda gate, now: gate.side_builds.ask(now, wanted))), True
 
-    def _repeated(self, request: TryRequest, by: str, pull: int | None) -> Side | None:
+    def _repeated(self, request: TryRequest, by: str, pull: int | None) -> SideBuild | None:
         """If it is no repeat, this raises unless there is room for it."""
-        tries = self._engine.state.sides.having("try")
+        tries = self._engine.state.side_builds.having("try")
         # A caller's key can't take the place of a command's on the forge.
         for side in (each for each in tries if (each.key, each.pull) == (request.key, pull)):
             if side.commit != request.commit:
@@ -76,17 +76,17 @@ class Tries:
             return self._view(self._find(id))
 
     def has_tries(self, pull: int) -> bool:
-        table = self._engine.state.sides
+        table = self._engine.state.side_builds
         sides = chain(table.live.values(), table.ended.values())
         return any(each.pull == pull and each.purpose == "try" for each in sides)
 
     def ended_on_pulls(self, since: float) -> dict[int, int]:
-        ended = (each for each in self._engine.state.sides.ended.values() if each.purpose == "try")
+        ended = (each for each in self._engine.state.side_builds.ended.values() if each.purpose == "try")
         return {each.id: each.pull for each in ended if each.pull and (each.ended_at or 0) > since}
 
     async def of_pull(self, pull: int) -> dict[str, TryView]:
-        """By key."""
-        tries = [each for each in self._engine.state.sides.having("try") if each.pull == pull]
+        """Returns each of its tries under that try's key."""
+        tries = [each for each in self._engine.state.side_builds.having("try") if each.pull == pull]
         views = {each.key: self._view(each) for each in tries}
         if views:
             await self._guard.confirm()
@@ -94,7 +94,7 @@ class Tries:
 
     async def page(self, limit: int) -> TryPage:
         async with self._guard.confirmed():
-            tries = self._engine.state.sides.having("try")
+            tries = self._engine.state.side_builds.having("try")
             views = [replace(self._view(each), build=None) for each in tries[:limit]]
             return TryPage(tries=views, total=len(tries), off=self._config.why_no_tries)
 
@@ -105,25 +105,27 @@ class Tries:
                 raise Forbidden(f"try {id} was asked for by {side.by}: ask them, or an admin")
             if not side.live and side.state != "cancelled":
                 raise Conflict(f"try {id} has already ended: it is {side.state}")
-            self._engine.submit(lambda gate, now: gate.sides.cancel(now, id, f"{by.name} asked for that"))
+            self._engine.submit(
+                lambda gate, now: gate.side_builds.cancel(now, id, f"{by.name} asked for that")
+            )
             return self._view(side)
 
     async def call_off(self, id: int, why: str) -> TryView:
         """It does nothing to one that has ended."""
         async with self._guard.changing():
             side = self._find(id)
-            self._engine.submit(lambda gate, now: gate.sides.cancel(now, id, why))
+            self._engine.submit(lambda gate, now: gate.side_builds.cancel(now, id, why))
             return self._view(side)
 
-    def _find(self, id: int) -> Side:
-        if (side := self._engine.state.sides.get(id)) and side.purpose == "try":
+    def _find(self, id: int) -> SideBuild:
+        if (side := self._engine.state.side_builds.get(id)) and side.purpose == "try":
             return side
         raise NotFound(
             f"there is no try {id}. The gate keeps only the last {KEPT_SIDES}, and a restore loses those that"
             " came after its backup"
         )
 
-    def _workers_for(self, side: Side) -> str:
+    def _workers_for(self, side: SideBuild) -> str:
         if self._config.ci:
             return "room on the CI"
         if side.state != "waiting" or not side.shard_jobs:
@@ -133,7 +135,7 @@ class Tries:
         needs = f", and its jobs ask for the label(s) {', '.join(labels)}" if labels else ""
         return f"{len(side.shard_jobs)} spare worker(s) that can seal it{needs}"
 
-    def _view(self, side: Side) -> TryView:
+    def _view(self, side: SideBuild) -> TryView:
         gate, waiting_for = self._engine.view, self._workers_for(side)
         if side.state == "waiting" and not gate.pauses.may_build:
             waiting_for = f"builds to go on ({gate.pauses.reason})"

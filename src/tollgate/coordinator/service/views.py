@@ -37,8 +37,8 @@ from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.storage.archive import BuildRow
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.appeals.pending import count_pending
+from tollgate.core.health.main_watch import likely_fix
 from tollgate.core.model import Change
-from tollgate.core.verdicts.main_health import likely_fix
 from tollgate.pool.executor import Executor
 from tollgate.store.interface import Term
 
@@ -149,8 +149,8 @@ class Views:
             likely_fix=fix.id if fix else None,
             builds_running=running,
             builds_waiting=len(state.live_builds) - running,
-            aside_running=(aside := sum(each.state == "running" for each in state.sides.live.values())),
-            aside_waiting=len(state.sides.live) - aside,
+            aside_running=(aside := sum(each.state == "running" for each in state.side_builds.live.values())),
+            aside_waiting=len(state.side_builds.live) - aside,
             run_seconds=state.trend.run_seconds,
             notices=[*self._notices(), *_webhook_notices(webhooks := self._webhooks())],
             webhooks=webhooks,

@@ -16,8 +16,8 @@ from tollgate.api.schemas import Session, SessionRequest, SignInRequest, SignInS
 from tollgate.base.config import Config, Oidc
 from tollgate.base.gates import DEFAULT_GATE, GATE_NAME, gate_path
 from tollgate.coordinator.signin.provider import Claims, Grant, Provider
-from tollgate.coordinator.signin.renewals import Renewals
-from tollgate.core.owners import caseless
+from tollgate.coordinator.signin.sessions import Renewals
+from tollgate.core.model import caseless
 from tollgate.runtime.tokens import Caller, Forbidden, Right, Tokens, Unauthorized
 from tollgate.store.interface import Store
 

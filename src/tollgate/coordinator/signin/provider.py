@@ -21,7 +21,7 @@ from yarl import URL
 
 from tollgate.base.config import Oidc, Security
 from tollgate.base.errors import Unavailable
-from tollgate.forge.tls import forge_context
+from tollgate.forge.connection import forge_context
 from tollgate.runtime.net import proxy_for
 from tollgate.runtime.tasks import shared_task
 from tollgate.runtime.tokens import Tokens, Unauthorized

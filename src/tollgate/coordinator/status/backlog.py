@@ -7,7 +7,7 @@ from tollgate.api.schemas import Backlog, Direction
 from tollgate.base.wording import duration
 from tollgate.coordinator.status.forecast import FIRST_CHANGES_A_BUILD, Forecast
 from tollgate.coordinator.status.progress import current_build
-from tollgate.core.gate_view import GateView
+from tollgate.core.views import GateView
 
 HOUR = 3600
 # Verdicts come in bunches about a run apart, so the rates are taken over more than one.
@@ -111,7 +111,7 @@ def _seconds_at_its_pace(gate: GateView, forecast: Forecast, flow: Flow, now: fl
     began = min(state.changes[state.queue[0]].approved_at, now - flow.seconds)
     past = state.trend.since(began := max(began, now - PACE_RUNS * run))
     # One that is being decided counts as half done.
-    deciding = bool(forecast.hold_ups.first)
+    deciding = 1 if forecast.hold_ups.first else 0
     done = past.ended + SUSPECT_CHANGES * (past.failed + deciding / 2)
     left = len(state.queue) * (1 + SUSPECT_CHANGES * (past.failed + deciding) / (past.ended + ASSUMED_GOOD))
     guessed = GUESSED_RUNS * FIRST_CHANGES_A_BUILD * forecast.at_once

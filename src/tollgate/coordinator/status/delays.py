@@ -5,11 +5,10 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from tollgate.api.schemas import Delay
-from tollgate.coordinator.status.hold_ups import HoldUps
-from tollgate.coordinator.status.progress import current_build, overdue_at
-from tollgate.core.gate_view import GateView
+from tollgate.coordinator.status.progress import HoldUps, current_build, overdue_at
 from tollgate.core.model import Build, Change
-from tollgate.core.trend import has_hung
+from tollgate.core.progress.trend import has_hung
+from tollgate.core.views import GateView
 
 # Of a longer queue, an even sample is looked at.
 MOST_CHANGES = 2000
@@ -138,6 +137,6 @@ def _why_repeated(build: Build) -> str:
 
 
 def _why_unbuilt(gate: GateView, change: Change) -> str:
-    """For the time in which nothing held the whole queue up."""
+    """Gives the cause for the time in which nothing held the whole queue up."""
     was_scouted = any(each.kind == "scout" and each.started_at for each in gate.state.builds_of(change))
     return "turn" if change.builds and not was_scouted else "scouting"

@@ -1,23 +1,35 @@
 """Puts the state into the API's words: where a change stands, and what it waits for."""
 
+from collections.abc import Mapping
+
 from msgspec.structs import replace
 
-from tollgate.api.schemas import BuildView, ChangeView, HoldUpView, JobsFileView, MainFailure, ShardView
+from tollgate.api.schemas import (
+    NO_CLASS,
+    BuildView,
+    ChangeView,
+    ClassView,
+    HoldUpView,
+    JobsFileView,
+    MainFailure,
+    ShardView,
+)
 from tollgate.base.config import Config
 from tollgate.base.wording import NOT_CONFIRMED, NOT_REBUILT, failure_cause, naming, why_overturned
 from tollgate.ci import wording
 from tollgate.coordinator.status.forecast import Forecast
-from tollgate.coordinator.status.hold_ups import suspicion
-from tollgate.coordinator.status.progress import current_build, overdue_at, standing
+from tollgate.coordinator.status.progress import current_build, overdue_at, standing, suspicion
 from tollgate.coordinator.storage.archive import BuildRow
 from tollgate.core.appeals.model import RUN_REASONS
-from tollgate.core.gate_view import GateView
+from tollgate.core.classes.turns import Turns
+from tollgate.core.explain.explanation import NOT_CHECKED
 from tollgate.core.model import REPLACED_BY_RETRY, Build, Change
+from tollgate.core.progress.trend import worker_seconds
+from tollgate.core.proof import controls
 from tollgate.core.records import MAIN
-from tollgate.core.sides.advice import advice_on
+from tollgate.core.side_builds.advice import advice_on
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls
-from tollgate.core.verdicts.explanation import NOT_CHECKED
+from tollgate.core.views import GateView
 
 OFF_MAIN = "main has since lost that commit"
 MOST_LAST_WORDS = 200
@@ -97,10 +109,11 @@ def describe_change(
 
 
 def describe_hold_up(gate: GateView, forecast: Forecast, ahead: int, now: float) -> HoldUpView | None:
-    """For a change with so many ahead of it."""
+    """Names the suspect, if any, that holds up a change with so many ahead of it."""
     if not (first := forecast.hold_ups.first) or first.ahead >= ahead:
         return None
-    own, controls = ([each.id for each in first.builds if bool(each.subject) == kind] for kind in (0, 1))
+    own = [each.id for each in first.builds if not each.subject]
+    controls = [each.id for each in first.builds if each.subject]
     runs = [f"{_builds(ids)} {what}" for ids, what in ((own, "with it"), (controls, "without it")) if ids]
     summary = f"Change {first.suspect.id} is ahead of it, and is a suspect. To decide it, the tests run in "
     summary += ", and in ".join(runs) + ". More rounds may follow."
@@ -177,7 +190,8 @@ def main_failure(config: Config, state: State) -> MainFailure | None:
     failed = [
         each
         for each in failed
-        if each.ended_index > state.doubt.since and (each.subject or MAIN) in state.doubt.failing
+        if each.ended_index > state.main_trouble.since
+        and (each.subject or MAIN) in state.main_trouble.failing
     ]
     for build in failed:
         if result := build.failure:
@@ -211,7 +225,7 @@ def describe_jobs_file(of_main: Config) -> JobsFileView | None:
 
 
 def _job_names(config: Config, build: Build) -> list[str]:
-    """By shard. They are not known for a build that ran under other job definitions."""
+    """Returns each shard's job. They are not known for a build that ran under other job definitions."""
     if build.job != config.job_digest and not (config.repo.jobs_file and config.jobs):
         return [""] * build.shards
     return ["ci"] if config.ci else [job.name for job in config.voting_jobs for _ in range(job.shards)]
@@ -260,3 +274,29 @@ def describe_build(config: Config, row: BuildRow) -> BuildView:
         quarantine=build.quarantine,
         withheld=build.withheld,
     )
+
+
+def describe_classes(
+    state: State, lines: Mapping[str, Turns], now: float, line_time: float
+) -> list[ClassView]:
+    """In the configuration's order, and then any others that have changes queued.
+
+    The lines keep time by a clock of their own, which reads `line_time`.
+    """
+    if not lines:
+        return []
+    views = {name: ClassView(name=name, max_queued=turns.cap) for name, turns in lines.items()}
+    for name, turns in lines.items():
+        views[name].held, views[name].longest_held_seconds = turns.held(line_time)
+    for change in filter(None, map(state.changes.get, (*state.queue, *state.unsaved))):
+        name = change.member.name if change.member else NO_CLASS
+        view = views.get(name) or views.setdefault(name, ClassView(name=name, max_queued=None))
+        view.queued += 1
+        view.longest_wait_seconds = max(view.longest_wait_seconds, now - change.approved_at)
+        for build in filter(None, map(state.builds.get, change.builds)):
+            if build.state == "running":
+                view.workers_busy += len(build.seats)
+                view.worker_seconds += len(build.seats) * max(0, now - (build.started_at or now))
+            elif not build.live:
+                view.worker_seconds += worker_seconds(build)
+    return list(views.values())

@@ -12,11 +12,10 @@ from collections import Counter, deque
 from collections.abc import Iterable
 from typing import Literal, NamedTuple
 
-from tollgate.coordinator.status.hold_ups import HoldUps
-from tollgate.coordinator.status.progress import current_build
-from tollgate.core.gate_view import GateView
+from tollgate.coordinator.status.progress import HoldUps, current_build
 from tollgate.core.model import Build, Change, Pause
-from tollgate.core.pauses import STOPS
+from tollgate.core.pausing.pauses import STOPS
+from tollgate.core.views import GateView
 
 # A change's build has ended, is running, is about to start, or has to wait its turn.
 Stage = Literal["built", "building", "next", "in_line"]
@@ -90,7 +89,7 @@ class Forecast:
         self._rounds, self._ended, self._had_line = 0, 0, False
 
     def expect(self, ahead: int, build: Build | None, now: float) -> Range | None:
-        """As times. There is none before any build has passed, or in a pause that has no end time."""
+        """There is no range before any build has passed, or in a pause that has no end time."""
         state = self._state
         if not state.trend.long_run_seconds or self._gate.pauses.find(*_UNTIMED):
             return None

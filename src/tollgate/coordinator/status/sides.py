@@ -7,12 +7,12 @@ from tollgate.api.tries import TryView
 from tollgate.base.config import Config
 from tollgate.coordinator.status.describe import describe_build
 from tollgate.coordinator.storage.archive import BuildRow
-from tollgate.core.sides.model import Side
+from tollgate.core.side_builds.model import SideBuild
 
 MOST_NAMED = 3
 
 
-def run_view(config: Config, side: Side) -> BuildView | None:
+def run_view(config: Config, side: SideBuild) -> BuildView | None:
     """Of its present run, or of the last."""
     if not side.run:
         return None
@@ -24,7 +24,7 @@ def run_view(config: Config, side: Side) -> BuildView | None:
     return view
 
 
-def try_view(config: Config, side: Side, waiting_for: str, *, is_main_red: bool) -> TryView:
+def try_view(config: Config, side: SideBuild, waiting_for: str, *, is_main_red: bool) -> TryView:
     build = run_view(config, side)
     view = TryView(
         id=side.id,

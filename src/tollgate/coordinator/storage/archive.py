@@ -10,11 +10,9 @@ import msgspec
 from msgspec import Struct
 
 from tollgate.base.errors import TollgateError
-from tollgate.core.limits import MOST_KEYS
-from tollgate.core.model import Build, Change
+from tollgate.core.model import MOST_KEYS, NOTHING_OWED, Build, Change, PassesOwed
 from tollgate.core.records import FORMAT
 from tollgate.core.state import State
-from tollgate.core.verdicts.passes_owed import NOTHING_OWED, PassesOwed
 from tollgate.store.interface import Store, Term
 
 KEPT_PATHS = 8
@@ -41,7 +39,8 @@ class BuildRow(Struct, frozen=True):
         runs = state.runs(build)
         if runs and build.change is not None:
             first, last = runs.pop()
-            runs += [(first, last - 1)] * (first < last)
+            if first < last:
+                runs.append((first, last - 1))
         return cls(build, candidate.tree, candidate.conflicts, tuple(runs))
 
     @property

@@ -14,21 +14,20 @@ from typing import Concatenate, ParamSpec, TypeVar
 import structlog
 
 from tollgate.base.errors import TollgateError, Unavailable
-from tollgate.coordinator.faults import Faults
+from tollgate.coordinator.faults import NO_LONGER_LEADS, Faults
 from tollgate.coordinator.storage.write_times import WriteTimes
 from tollgate.core.effects import Effect
 from tollgate.core.gate import Gate
-from tollgate.core.gate_view import GateView
 from tollgate.core.ledger import BrokenInvariant
+from tollgate.core.pausing.pauses import next_moment
 from tollgate.core.records import Record, encode_record
 from tollgate.core.requests import Requests
-from tollgate.core.timed_pauses import next_moment
+from tollgate.core.views import GateView
 from tollgate.git.origin.origin import Mark
 from tollgate.runtime.tasks import race
 from tollgate.runtime.turns import Turns, rest_while_busy
-from tollgate.store.backend import BATCH_BYTES, PIECE_BYTES
+from tollgate.store.backend import BATCH_BYTES, PIECE_BYTES, Stride
 from tollgate.store.interface import Store, StoreUnavailable, Term
-from tollgate.store.stride import Stride
 
 log = structlog.get_logger()
 
@@ -68,7 +67,7 @@ class Engine:
         self._gate, self.state, self.now = gate, gate.state, now
         self.view: GateView = gate
         self.stored_index = stored_index
-        # Why the store can't be written, while it can't.
+        # It says why the store can't be written, while it can't.
         self.trouble: str | None = None
         self.write_times = WriteTimes()
         self.faults = Faults()
@@ -138,7 +137,7 @@ class Engine:
         self._rest_until = began + cost + min(REST_FACTOR * cost, LONGEST_REST_SECONDS)
 
     async def _finish_rounds(self) -> None:
-        """A round may take hundreds of steps. If each waited for a write, it could take a minute."""
+        """Planning may take hundreds of steps. If each waited for a write, it could take a minute."""
         worked = 0.0
         while True:
             await self._is_unfinished.wait()
@@ -178,7 +177,7 @@ class Engine:
     async def stored(self) -> None:
         """Returns once all that the gate knows now is stored, by a write that proves that it leads."""
         if self._closed:
-            raise Unavailable("this coordinator no longer leads: try again")
+            raise Unavailable(NO_LONGER_LEADS)
         self._waiters.append(waiter := asyncio.get_running_loop().create_future())
         self._has_work.set()
         await waiter
@@ -210,7 +209,7 @@ class Engine:
             self._wake_in(None)
             for waiter in (*waiters, *self._waiters):
                 if not waiter.done():
-                    waiter.set_exception(Unavailable("this coordinator no longer leads: try again"))
+                    waiter.set_exception(Unavailable(NO_LONGER_LEADS))
 
     async def _append_all(self, records: Sequence[Record]) -> None:
         """With none, it still checks that the term goes on."""

@@ -24,14 +24,14 @@ log = structlog.get_logger()
 
 # New records end an idle rest, since the election's looks show where the log ends.
 FOLLOW_SECONDS, IDLE_FOLLOW_SECONDS = 1.0, 120.0
-# After a record that this release can't read, or under a leader of another format.
+# It rests this long after a record that it can't read, or under a leader of another format.
 REST_SECONDS = 60.0
 
 
 class Follower:
     def __init__(self, store: Store) -> None:
         self._store, self._loader = store, Loader(store)
-        # With the last record that was applied to it.
+        # The state is kept with its last record, which shows whether the store still continues it.
         self._copy: tuple[State, bytes] | None = None
 
     def state(self) -> State | None:
@@ -61,12 +61,12 @@ class Follower:
         return state.format == FORMAT
 
     async def take(self) -> State:
-        """The whole state, for a new leader to change."""
+        """Catches up, and hands the state over for a new leader to change."""
         state, self._copy = await self._catch_up() or await self._loader.load(), None
         return state
 
     async def _catch_up(self) -> State | None:
-        """None if it has no copy, or one that the store's records do not go on from."""
+        """Returns None if it has no copy, or one that the store's records do not go on from."""
         if not self._copy:
             return None
         (state, last), turns = self._copy, Turns()

@@ -19,9 +19,9 @@ class _Row(Struct, frozen=True):
     upgrading: bool = False
     # Empty in a store from before format 4, until it holds its branch again.
     branch: str = ""
-    # Of the last fence of another copy that this one replaced.
+    # This store has replaced another copy, whose last fence had this epoch.
     replaced_epoch: int = 0
-    # As `repository_of` gives it. Empty in a store from before format 6, until it is next led.
+    # `repository_of` gives this. It is empty in a store from before format 6, until that is next led.
     repository: str = ""
     # What happens from then on is named after the repository and the branch too. See `name_at`.
     named_since: float = 0.0

@@ -67,7 +67,7 @@ class KeptCommits:
 
 class DryRunCommits(KeptCommits):
     async def load(self) -> None:
-        """At the start of a dry run's term."""
+        """Call it at the start of a dry run's term."""
         queue = list(self._state.queue)
         packs = await self._store.get([*map(_row, queue)])
         self._sizes = {id: len(pack) for id, pack in zip(queue, packs, strict=True) if pack}

@@ -19,7 +19,7 @@ from tollgate.coordinator.storage.segments import Index, make_segment, packed, r
 from tollgate.git.command import GitFailed
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.origin.archive_ref import ArchiveRef
-from tollgate.runtime.notifier import Notifier
+from tollgate.runtime.tasks import Notifier
 from tollgate.store.interface import MOVED_KEY, Store, StoreUnavailable, StoreUnreadable
 
 log = structlog.get_logger()

@@ -24,7 +24,7 @@ from tollgate.store.interface import MOVABLE, MOVED_KEY, Store, Term
 log = structlog.get_logger()
 
 LOOK_SECONDS = 30.0
-# After failures. Each may leave a segment on this coordinator's disk.
+# It rests for up to this long after failures, since each may leave a segment on this coordinator's disk.
 LONGEST_REST_SECONDS = 3600.0
 # Before compression, which leaves about a sixth. Each segment takes one push.
 SEGMENT_BYTES = 16 * 2**20

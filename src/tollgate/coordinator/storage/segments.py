@@ -66,7 +66,7 @@ def read_block(secret: bytes, blob: bytes) -> dict[str, bytes]:
 
 
 class Index:
-    """Of one chain of segments. It takes 8 bytes for each row that is named by a hash."""
+    """Finds a row in one chain of segments. It takes 8 bytes for each row that is named by a hash."""
 
     def __init__(self) -> None:
         self._runs: list[Entries] = []

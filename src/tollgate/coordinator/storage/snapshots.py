@@ -23,8 +23,8 @@ from tollgate.migrate.snapshot import recall_landings, upgrade_snapshot
 from tollgate.migrate.term import begin_format
 from tollgate.runtime.idleness import rest
 from tollgate.runtime.turns import Turns
+from tollgate.store.backend import Stride
 from tollgate.store.interface import Store, StoreUnavailable, Term
-from tollgate.store.stride import Stride
 
 log = structlog.get_logger()
 

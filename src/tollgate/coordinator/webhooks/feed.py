@@ -19,7 +19,7 @@ from tollgate.coordinator.storage.engine import Clock
 from tollgate.coordinator.webhooks.news import Item, News, is_newsworthy
 from tollgate.core.records import Record, Recovered, record_decoder
 from tollgate.core.state import State
-from tollgate.runtime.notifier import Notifier
+from tollgate.runtime.tasks import Notifier
 from tollgate.store.interface import Store, StoreUnavailable, Term
 
 log = structlog.get_logger()

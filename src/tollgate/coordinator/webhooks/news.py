@@ -9,7 +9,7 @@ from tollgate.api.schemas import QuarantineNotice
 from tollgate.base.config import WebhookEvent
 from tollgate.core import records as r
 from tollgate.core.model import Landing, Pause
-from tollgate.core.pauses import PASSING, STOPS
+from tollgate.core.pausing.pauses import PASSING, STOPS
 from tollgate.core.state import State
 
 _NEWSWORTHY = (

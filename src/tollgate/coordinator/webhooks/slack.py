@@ -45,7 +45,8 @@ def _headline(notice: Notice) -> str:
     if notice.change and notice.change.confirmation == "pending":
         return f"Change {notice.change.id} failed, which is {NOT_CONFIRMED}"
     if notice.change:
-        return f"Change {notice.change.id} {'was ' * (notice.event == 'withdrawn')}{notice.event}"
+        ending = "was withdrawn" if notice.event == "withdrawn" else notice.event
+        return f"Change {notice.change.id} {ending}"
     if notice.quarantine and notice.event == "quarantined":
         return "A test is quarantined"
     if notice.quarantine:
@@ -72,7 +73,7 @@ def _details(notice: Notice) -> list[str | None]:
 def _line(text: str, most: int = MOST_CHARACTERS) -> str:
     """On one line, so that it can't pass for another notice."""
     line = " ".join(text.split())
-    return line[:most] + "…" * (len(line) > most)
+    return f"{line[:most]}…" if len(line) > most else line
 
 
 def _escaped(text: str) -> str:

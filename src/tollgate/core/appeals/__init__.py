@@ -1,1 +1,11 @@
-"""A verdict may be wrong, so its tree is built again. One that keeps passing overturns the verdict."""
+"""Was a verdict wrong? Its tree is built again on spare workers, and one that keeps passing overturns it.
+
+An *appeal* is what the gate keeps of a failed change while that can still happen. Read in this order:
+
+    model             an appeal's rounds and its score
+    apply_appeals     their transitions
+    pending           which verdicts came early, and still await their full proof
+    proofs            finishes those proofs
+    rebuilds          starts the builds of both
+    returns           queues the change again, or says why not
+"""

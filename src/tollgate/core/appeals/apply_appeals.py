@@ -2,18 +2,17 @@
 
 from tollgate.core import records as r
 from tollgate.core.appeals.model import RUN_REASONS, Appeal, is_returnable, names_of
-from tollgate.core.model import Build, Candidate, Change
+from tollgate.core.model import NOTHING_OWED, Build, Candidate, Change
+from tollgate.core.proof import controls
 from tollgate.core.quarantine.lists import has_verdicts_list
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls
-from tollgate.core.verdicts.passes_owed import NOTHING_OWED
 
 # A pass that is quicker than so many stopped builds leaves a score that never recovers.
 MOST_STOPS = 100
 
 
 def open_for(state: State, change: Change, verdict: Build | None, tree: str | None, at: float) -> None:
-    """Does nothing unless the change has failed in a way that may yet be undone."""
+    """Opens an appeal, if the change has failed in a way that may yet be undone."""
     limits = state.thresholds
     is_settled = change.confirmation == "overturned" or change.retried_as
     if not limits.passes_to_overturn or change.state != "failed" or is_settled:
@@ -21,7 +20,7 @@ def open_for(state: State, change: Change, verdict: Build | None, tree: str | No
     if change.reason == "parent":
         _wait_for_parents(state, change)
     elif change.reason in RUN_REASONS and verdict and tree:
-        run = state.trend.usual_run_seconds(limits)
+        run = state.usual_run_seconds
         waits = sorted([*(runs * run for runs in limits.rebuild_after_runs), limits.last_rebuild_seconds])
         rounds = [round((change.ended_at or at) + wait, 3) for wait in waits]
         # A restore brings back old verdicts too.
@@ -40,7 +39,7 @@ def open_for(state: State, change: Change, verdict: Build | None, tree: str | No
 
 
 def _keep_builds(state: State, suspect: Candidate, appeal: Appeal) -> None:
-    """The proof goes on with those that it has. One may have passed while the verdict was being pushed."""
+    """Lets the proof go on with its builds. One may have passed while the verdict was being pushed."""
     appeal.suspect = suspect.id
     own = state.chain_builds(suspect)
     for build in (*own, *controls.of(state, suspect)):
@@ -69,9 +68,9 @@ def _wait_for_parents(state: State, change: Change) -> None:
 
 
 def settle_child(state: State, change: Change) -> bool:
-    """Of one that has failed for its parents. It is pending if it may return with one that failed early.
+    """Sets the confirmation of a change that has failed for its parents, and returns whether it may return.
 
-    Returns whether it may return at all.
+    It is pending if it may return with a parent that failed early.
     """
     parents = [*filter(None, map(state.changes.get, change.needs))]
     all_may_return = all(parent.retried_as or state.may_return(parent) for parent in parents)
@@ -98,7 +97,7 @@ def _open(state: State, change: Change, appeal: Appeal) -> None:
 
 
 def close(state: State, id: int) -> None:
-    """Those that waited for it are told of the change in its place, or else can't return either."""
+    """Ends an appeal. Its waiting children learn of the change in its place, or can't return either."""
     closing = [id]
     while closing:
         if not (appeal := state.appeals.pop(id := closing.pop(), None)):
@@ -120,7 +119,7 @@ def close(state: State, id: int) -> None:
 
 
 def build_ended(state: State, build: Build) -> None:
-    """Of a build of an appeal, or one that was kept for it."""
+    """Counts a build of an appeal, or one that was kept for it."""
     id = build.subject or build.change or 0
     if not (appeal := state.appeals.get(id)) or appeal.is_won:
         return
@@ -145,6 +144,7 @@ def build_ended(state: State, build: Build) -> None:
 
 
 def landed(state: State, at: float) -> None:
+    """Notes a landing on each proof that has been pending for over a day. See `Appeal.landed_index`."""
     for id in state.indexes.pending_appeals:
         if at < (state.changes[id].ended_at or 0) + state.thresholds.pending_seconds:
             break
@@ -155,25 +155,29 @@ def _is_the_last_opening(state: State, appeal: Appeal, build: Build) -> bool:
     """Whether the round ends with this opening build, which has not passed."""
     if _went_badly(build):
         # While main fails too, the round only waits.
-        return not (build.excused or state.doubt.failing)
-    appeal.losses += build.state == "lost"
+        return not (build.excused or state.main_trouble.failing)
+    if build.state == "lost":
+        appeal.losses += 1
     return appeal.has_lost_round(state.thresholds)
 
 
 def _score(state: State, appeal: Appeal, build: Build) -> None:
-    """Each counts, even after its round has ended. To leave any out could favour a tree's lucky runs."""
+    """Counts a rebuild, even after its round has ended. To leave any out could favour a tree's lucky runs."""
     seconds = round(_seconds(build), 3)
     if _has_passed(state, appeal, build):
         appeal.shortest_pass_seconds = (
             min(appeal.shortest_pass_seconds, seconds) if appeal.passes else seconds
         )
         appeal.passes.append(build.id)
-        appeal.round_passes += bool(appeal.opening)
+        if appeal.opening:
+            appeal.round_passes += 1
     elif _went_badly(build):
         appeal.failures += 1
-        appeal.round_failures += bool(appeal.opening)
+        if appeal.opening:
+            appeal.round_failures += 1
     else:
-        appeal.losses += bool(appeal.opening) and build.state == "lost"
+        if appeal.opening and build.state == "lost":
+            appeal.losses += 1
         appeal.stops = sorted([*appeal.stops, seconds])[-MOST_STOPS:]
     # A stopped build may have hung. Any margin would be a span in which a build can pass, and can't fail.
     # It may as well have been sound, so it does not bring the round's end closer.
@@ -184,7 +188,7 @@ def _score(state: State, appeal: Appeal, build: Build) -> None:
 
 
 def _went_badly(build: Build) -> bool:
-    """Of one that did not pass on the verdict's tree. One that was stopped counts if it showed trouble."""
+    """Whether a build that did not pass counts as a failure. A stopped one does if it showed trouble."""
     if build.state in ("passed", "failed") or build.failure or build.symptoms:
         return True
     return bool(build.aborted_on or build.by_error) and (not build.ci or build.ci.was_tried)
@@ -195,13 +199,14 @@ def _seconds(build: Build) -> float:
 
 
 def _end_round(appeal: Appeal, last: Build, *, is_pending: bool) -> None:
-    """It stands for every round that was due when its last build was planned. A proof's is an extra one."""
+    """Ends it, and each that was due when its last build was planned. A proof's round is an extra one."""
     if not is_pending:
         appeal.rounds = [due for due in appeal.rounds[1:] if due > last.planned_at]
     appeal.opening, appeal.round_passes, appeal.round_failures, appeal.losses = None, 0, 0, 0
 
 
 def upheld(state: State, record: r.Upheld) -> None:
+    """Confirms a pending verdict, and those of the changes that failed only for it. Its rounds go on."""
     change, appeal = state.changes[record.change], state.appeals[record.change]
     change.upheld_by = record.first_failure, record.control, record.build, record.last_control
     # The proof stands for the rounds that fell due meanwhile.
@@ -281,7 +286,7 @@ def _bar_children(state: State, change: Change) -> None:
 
 
 def approved(state: State, change: Change) -> None:
-    """It takes the place of the change that it retries, and keeps earlier ones of its work from returning."""
+    """A new change takes the place of one that it retries, or keeps earlier ones of its work out."""
     if appeal := state.appeals.get(change.retry_of or 0):
         failed = state.changes[change.retry_of or 0]
         failed.retried_as = change.id

@@ -9,8 +9,9 @@ The opening build runs just as the verdict's did, and any such pass during a pro
 others run as builds of main do, with caches of results off, so that no pass is a replay of another. They make
 one score over all rounds: a pass adds 1, and a failure takes 2 away. At 11 the verdict is overturned.
 
-For a tree that fails half its runs, the golden ratio to the power of that score is a fair bet. So the score
-reaches 11 under once in 199, however many builds and rounds there are. See journal/overturned-verdicts.md.
+Let g be the golden ratio. If a tree fails half its runs, a build leaves the expected value of g ** score at
+1, since (g + g ** -2) / 2 = 1. And g ** 11 is just over 199, so the score reaches 11 under once in 199,
+however many builds and rounds there are. See journal/overturned-verdicts.md.
 """
 
 from msgspec import Struct, field
@@ -19,9 +20,9 @@ from tollgate.core.model import Change
 from tollgate.core.quarantine.model import Withheld
 from tollgate.core.thresholds import Thresholds
 
-# The verdicts that rest on runs of a job, which trouble outside the tree can fail.
+# These verdicts rest on runs of a job, which trouble outside the tree can fail.
 RUN_REASONS = ("tests", "timeout", "unbuildable")
-# One key for each commit, so the gate can't queue a commit again twice.
+# A return has one key for each commit, so the gate can't queue a commit again twice.
 RETURN_KEY_PREFIX = "overturned-"
 PASSES_PER_FAILURE = 2
 
@@ -36,32 +37,34 @@ class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
     patience: int = 1
     quarantine: str = ""
     withheld: tuple[Withheld, ...] = ()
-    # If the change edits the jobs: those that its controls run.
+    # If the change edits the jobs, its controls run these, from before the edit.
     control_job: str = ""
-    # While the verdict is pending: the candidate with the proof's first builds, unless a restore lost it.
+    # While the verdict is pending, this candidate has the proof's first builds, unless a restore lost it.
     suspect: int | None = None
-    # When a control of that proof last failed, and the record of the first landing after its first day.
+    # A control of that proof last failed then, which gives the proof another day. See `pending.lapses_at`.
     control_failed_at: float = 0.0
+    # This is the index of the first landing after the proof's first day. A newer main has then passed, so a
+    # control that starts later and fails gives the proof no more time.
     landed_index: int = 0
-    # When each round that is left may begin. The first may be under way.
+    # Each round that is left may begin at its time here. The first may be under way.
     rounds: list[float] = field(default_factory=list)
-    # The round under way: its opening build once that has passed, and how its builds have ended.
+    # The round under way has its opening build once that has passed, and counts how its builds have ended.
     opening: int | None = None
     round_passes: int = 0
     round_failures: int = 0
     losses: int = 0
-    # Over all rounds, of the builds with caches off.
+    # These make the score over all rounds. Only builds with caches off count.
     passes: list[int] = field(default_factory=list)
     failures: int = 0
-    # The quickest of those passes. A build that ran for longer before it was stopped counts as a failure.
+    # A build that ran for longer than the quickest of those passes before it was stopped counts as a failure.
     shortest_pass_seconds: float = 0.0
-    # How long each of the other stopped builds had run, shortest first.
+    # The other stopped builds had run for so long, shortest first.
     stops: list[float] = field(default_factory=list)
-    # The changes that it failed for, each with the change that the gate has queued in its place.
+    # It failed for these changes. Each maps to the change that the gate has queued in its place, if any.
     parents: dict[int, int | None] = field(default_factory=dict)
-    # The changes that wait for it in that way.
+    # These changes wait for it in that way.
     children: list[int] = field(default_factory=list)
-    # The change as which somebody has approved its very commit again. Those follow that after an overturn.
+    # Somebody has approved its very commit again as this change, which its children follow after an overturn.
     approved_again_as: int | None = None
     # Its tree has passed often enough, its proof has lapsed, or all its parents have returned.
     is_won: bool = False
@@ -70,7 +73,7 @@ class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
         return limits.passes_to_overturn + PASSES_PER_FAILURE * self.failures - len(self.passes)
 
     def has_lost_round(self, limits: Thresholds) -> bool:
-        """This only saves workers. The score stays, and the next round goes on from it."""
+        """Whether the round should end. That only saves workers, since the next one keeps the score."""
         has_fallen = PASSES_PER_FAILURE * self.round_failures - self.round_passes >= limits.fall_a_round
         return (
             has_fallen

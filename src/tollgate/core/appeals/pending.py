@@ -21,23 +21,23 @@ def count_pending(state: State) -> int:
 
 
 def overdue_at(state: State, id: int) -> float:
-    """From then on, the proof of that pending verdict no longer waits for spare workers."""
-    return (state.changes[id].ended_at or 0) + OVERDUE_RUNS * state.trend.usual_run_seconds(state.thresholds)
+    """When the proof of that pending verdict ceases to wait for spare workers."""
+    return (state.changes[id].ended_at or 0) + OVERDUE_RUNS * state.usual_run_seconds
 
 
 def lapses_at(state: State, id: int) -> float:
-    """A pending verdict has a day for its proof. Failing controls only delay that, so each begins it anew."""
+    """When a pending verdict's day for its proof is over. Each failed control begins that day anew."""
     since = max(state.changes[id].ended_at or 0, state.appeals[id].control_failed_at)
     return since + state.thresholds.pending_seconds
 
 
 def overdue_verdicts(state: State, now: float) -> Iterator[int]:
-    """Oldest first."""
+    """The changes whose proofs are overdue, oldest first."""
     return takewhile(lambda id: overdue_at(state, id) <= now, state.indexes.pending_appeals)
 
 
 def lately_upheld(state: State) -> list[Change]:
-    """The last leader may have gone before it told of these."""
+    """The changes that were upheld last. The last leader may have gone before it told of them."""
     upheld = (change for id in state.appeals if (change := state.changes[id]).upheld_by)
     return heapq.nlargest(RETOLD, upheld, key=lambda change: max(change.upheld_by))
 

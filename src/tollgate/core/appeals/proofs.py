@@ -1,6 +1,6 @@
 """Finishes the full proof of a pending verdict, on the same two trees and with the builds that it has.
 
-The rule and its builds are those of a proof that comes first: see `verdicts.order` and `verdicts.trial`.
+The rule and its builds are those of a proof that comes first: see `proof`.
 `rebuilds` starts the builds, and takes over as soon as the tree has passed.
 """
 
@@ -10,14 +10,13 @@ from tollgate.base.wording import JOBS_EDITED
 from tollgate.core import records as r
 from tollgate.core.appeals.model import Appeal
 from tollgate.core.model import Build, Change, Purpose
+from tollgate.core.proof import controls, full_proof
+from tollgate.core.proof.control_planner import REST_PER_ROUND
+from tollgate.core.proof.four_steps import Proof
+from tollgate.core.proof.full_planner import LEAST_GAP_SECONDS, ROUND_GAP, FullProofPlanner, uneven
+from tollgate.core.proof.signs import alike
 from tollgate.core.quarantine.lists import has_verdicts_list
-from tollgate.core.stalls import usual_run_seconds
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls, proof
-from tollgate.core.verdicts.control_planner import REST_PER_ROUND
-from tollgate.core.verdicts.order import Order
-from tollgate.core.verdicts.tally import alike
-from tollgate.core.verdicts.trial import LEAST_GAP_SECONDS, ROUND_GAP, Trial, uneven
 
 OUT_OF_TIME = "its proof could not be completed within a day"
 CANT_BE_BUILT = "merging it again no longer gives the tree that failed"
@@ -33,30 +32,30 @@ RECENT_CONTROLS = 8
 SHARE_OF_AGE = 0.005
 # A tree whose last so many builds were all lost may be taking workers down, so it is tried once in so long.
 DEADLY_FROM, DEADLY_REST_SECONDS = 20, 3600.0
-# Of controls that have failed in a row.
+# Once so many controls have failed in a row, only one runs at a time.
 TROUBLED_FROM = 3
 
 
 class Wanted(NamedTuple):
-    # The purpose of each build to start now.
+    # A build is to start now for each of these purposes.
     builds: list[Purpose]
-    # When to ask again, even if no build has ended.
+    # Ask again then, even if no build has ended.
     wake_at: float | None
 
 
-def _since_last_doubt(order: Order) -> Order:
+def _since_last_like_failure(proof: Proof) -> Proof:
     """Nobody waits, so while a service may be flapping, each control that fails alike begins the counts anew.
 
     What speaks for the change stays. A suite that merely flakes must not keep the proof from ending.
     """
-    struck = order.failed_alike(order.controls)
-    may_flap = (PASSES_PER_FLAKE_ONCE_PASSED if order.passes else PASSES_PER_FLAKE) * len(struck) > len(
-        order.passed_controls
+    struck = proof.failed_alike(proof.controls)
+    may_flap = (PASSES_PER_FLAKE_ONCE_PASSED if proof.passes else PASSES_PER_FLAKE) * len(struck) > len(
+        proof.passed_controls
     )
     since = max((each.ended_index for each in struck if may_flap), default=0)
-    tries = [each for each in order.tries if each.state != "failed" or each.started_index > since]
-    without = [each for each in order.controls if each.state != "passed" or each.started_index > since]
-    return Order(order.state, tries, without, order.own, follows_verdict=True) if since else order
+    tries = [each for each in proof.tries if each.state != "failed" or each.started_index > since]
+    without = [each for each in proof.controls if each.state != "passed" or each.started_index > since]
+    return Proof(proof.state, tries, without, proof.own, follows_verdict=True) if since else proof
 
 
 class PendingProof:
@@ -72,11 +71,11 @@ class PendingProof:
         usual = [each for each in tries if not each.is_uncached]
         if sum(each.state == "passed" for each in usual) > sum(each.state == "failed" for each in usual):
             tries = usual
-        self._order = _since_last_doubt(Order(state, tries, without, tries, follows_verdict=True))
+        self._proof = _since_last_like_failure(Proof(state, tries, without, tries, follows_verdict=True))
         self._failures = [each for each in tries if each.state == "failed"]
         self._hung = [each for each in tries if each.reason == "timeout"]
         # The verdict cites a build that ran as the queue's do.
-        self._failed = [each for each in self._order.failures if not each.is_uncached]
+        self._failed = [each for each in self._proof.failures if not each.is_uncached]
 
     def _has_the_same_diff(self, build: Build) -> bool:
         if not has_verdicts_list(build, self._appeal, self._change.id):
@@ -86,11 +85,11 @@ class PendingProof:
         )
 
     def ending(self, now: float) -> r.Upheld | r.Lapsed | None:
-        """None while it goes on."""
+        """The record that ends the proof, or None while it goes on."""
         id = self._change.id
         if why := self._obstacle():
             return r.Lapsed(now, id, why)
-        if not self._appeal.opening and (found := proof.find(self._order, self._failed)):
+        if not self._appeal.opening and (found := full_proof.find(self._proof, self._failed)):
             return r.Upheld(
                 now, id, found.first.id, found.control.id, found.deciding.id, found.last_control.id
             )
@@ -108,7 +107,7 @@ class PendingProof:
             return CANT_BE_BUILT
         return ONLY_SLOW if self._hung and controls.was_only_slow(state, self._hung[-1]) else ""
 
-    def wanted(self, now: float, *, is_cramped: bool) -> Wanted:
+    def wanted(self, now: float, *, is_tiny_pool: bool) -> Wanted:
         tried = [b for b in self._later if b.purpose == "proof" and not b.live and b.state != "cancelled"]
         if len(tried) >= DEADLY_FROM and all(each.state == "lost" for each in tried[-DEADLY_FROM:]):
             last = tried[-1].planned_at
@@ -123,8 +122,8 @@ class PendingProof:
         is_troubled = [each.state for each in ended[-TROUBLED_FROM:]] == ["failed"] * TROUBLED_FROM
         if is_troubled and any(each.live and each.purpose == "proof_control" for each in self._later):
             return Wanted([], None)
-        trial = Trial(self._order, self._failed, now)
-        needs = trial.needs(in_a_hurry=False, is_cramped=is_cramped, is_patient=True)
+        full_planner = FullProofPlanner(self._proof, self._failed, now)
+        needs = full_planner.needs(in_a_hurry=False, is_tiny_pool=is_tiny_pool, is_patient=True)
         lacking, wakes = max(0, needs.controls - needs.serving), [needs.next_round_at]
         if lacking and needs.controls_at > now:
             lacking, wakes = 0, [*wakes, needs.controls_at]
@@ -141,7 +140,7 @@ class PendingProof:
         """
         share = sum(each.state == "failed" for each in recent) / RECENT_CONTROLS
         last = next(each for each in reversed(self._later) if each.state != "cancelled")
-        gap = max(max(share, ROUND_GAP) * usual_run_seconds(self._state) / 2, self._least_gap(last))
+        gap = max(max(share, ROUND_GAP) * self._state.usual_run_seconds / 2, self._least_gap(last))
         due = last.planned_at + max(uneven(gap, len(self._later)), LEAST_GAP_SECONDS)
         # A clock that went back must not put it off.
         if last.planned_at <= now < due:
@@ -150,7 +149,7 @@ class PendingProof:
         return Wanted([purpose], now + max(gap / 2, LEAST_GAP_SECONDS))
 
     def _rested_at(self, now: float) -> float:
-        """Failing controls and lost builds only delay the proof, and each makes the next wait longer."""
+        """When builds may start again. Each failed control and each lost build makes that wait longer."""
         in_vain = [
             each
             for each in self._later
@@ -158,7 +157,7 @@ class PendingProof:
         ]
         if len(in_vain) < 2:
             return now
-        rest = min(REST_PER_ROUND * len(in_vain), 1) * usual_run_seconds(self._state)
+        rest = min(REST_PER_ROUND * len(in_vain), 1) * self._state.usual_run_seconds
         last = max(in_vain, key=lambda each: each.ended_index)
         ended_at = last.ended_at or 0
         # A clock that went back must not put it off.

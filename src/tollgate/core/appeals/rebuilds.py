@@ -16,12 +16,11 @@ from tollgate.core.appeals.pending import lapses_at, overdue_at, overdue_verdict
 from tollgate.core.appeals.proofs import OUT_OF_TIME, PendingProof
 from tollgate.core.appeals.returns import without_return
 from tollgate.core.effects import Assemble
+from tollgate.core.explain.partner_search import LAST, RESERVE
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import Build, Probe, Purpose
 from tollgate.core.planner import SIDE_BY_SIDE_FROM
 from tollgate.core.quarantine.lists import with_list_of
-from tollgate.core.stalls import usual_run_seconds
-from tollgate.core.verdicts.partner_search import LAST, RESERVE
 
 # A round has this many builds under way for each that has passed, the opening one included. So a broken tree
 # wastes few, and a test that fails only at some times is met at three.
@@ -33,7 +32,7 @@ UNPLACED_SECONDS = 10.0
 CI_RESERVE = 0.5
 # Once rebuilds have given way, none starts for this share of a run. Each start costs its workers a checkout.
 REST_SHARE = 0.25
-# Of rebuilds, in one step.
+# So many rebuilds start in one step.
 MOST_STARTS = 50
 # An edit of the server's jobs ends every appeal, so many a second.
 MOST_DROPS = 50
@@ -51,27 +50,27 @@ class Rebuilds:
         self._ledger, self._state = ledger, ledger.state
         self._reserve = CI_RESERVE if config.ci else RESERVE
         self._rest_until = 0.0
-        # By change, oldest first. Those that were kept from before a pending verdict are among them.
+        # Each change maps to its live builds, oldest first, with any that were kept from before its verdict.
         self._live: dict[int, list[Build]] = {}
         for build in self._state.live():
             if build.is_of_appeal or build.is_kept:
                 self._live.setdefault(build.subject or build.change or 0, []).append(build)
-        # By change whose verdict is pending, oldest first: when its proof may next want a build.
+        # Each change whose verdict is pending maps to when its proof may next want a build, oldest first.
         self._pending: dict[int, float] = {}
-        # Those of them whose proofs do not wait for spare workers, as of this step.
+        # As of this step, the proofs of these do not wait for spare workers.
         self._overdue: list[int] = []
-        # A heap of each appeal's next round with its change, and one of when its time is up.
+        # One heap has each appeal's next round with its change, and the other when its time is up.
         self._rounds: list[tuple[float, int]] = []
         self._deadlines: list[tuple[float, int]] = []
-        # By change that has its deadline there: the round that was scheduled last.
+        # Each change that has its deadline there maps to the round that was scheduled last.
         self._scheduled: dict[int, float] = {}
-        # The changes whose round has begun, and that may lack builds. Those that have passed once come first.
+        # The rounds of these changes have begun, and may lack builds. Those that have passed once come first.
         self._trying: dict[int, None] = {}
         self._opening: dict[int, None] = {}
-        # The changes that failed under other jobs, or a list that is lost, so no build can repeat theirs.
+        # These failed under other jobs, or a list that is lost, so no build can repeat theirs.
         self._outdated: list[int] = []
         self._drop_at = 0.0
-        self._state.indexes.stirred_appeals.update(self._state.appeals, self._live)
+        self._state.indexes.changed_appeals.update(self._state.appeals, self._live)
         self._held = 0
 
     def step(self, workers: int, free_workers: int, *, may_start: bool) -> float | None:
@@ -95,18 +94,18 @@ class Rebuilds:
         # A new leader has yet to count its workers, and no other build could use these.
         if workers:
             self._give_way(free_workers if now < crowded_at else 0)
-        is_cramped = workers // self._shards < SIDE_BY_SIDE_FROM
+        is_tiny_pool = workers // self._shards < SIDE_BY_SIDE_FROM
         for id in self._overdue if may_start else ():
             if id not in self._live and self._pending.get(id, math.inf) <= now:
-                self._start_for_verdict(id, 1, is_cramped=is_cramped)
+                self._start_for_verdict(id, 1, is_tiny_pool=is_tiny_pool)
         if may_start and now < crowded_at:
             # A pool with room for one build has no reserve.
             reserve = min(int(self._reserve * workers), max(0, workers - self._shards))
-            self._start_some(free_workers - reserve, is_cramped=is_cramped)
+            self._start_some(free_workers - reserve, is_tiny_pool=is_tiny_pool)
         return self._next_moment(crowded_at if self._live and crowded_at > now else math.inf)
 
     def give_up(self, id: int, why: str) -> None:
-        """No build can overturn or confirm that verdict any more. A pending one is not left to stand."""
+        """Ends an appeal that no build can win or lose any more. A pending verdict is not left to stand."""
         state, now = self._state, self._ledger.now
         if (appeal := state.appeals.get(id)) and not appeal.is_won:
             is_pending = state.changes[id].confirmation == "pending"
@@ -148,7 +147,7 @@ class Rebuilds:
         return moment if moment < math.inf else None
 
     def _follow_news(self) -> None:
-        stirred = self._state.indexes.stirred_appeals
+        stirred = self._state.indexes.changed_appeals
         if stirred:
             while stirred:
                 for id in sorted(stirred):
@@ -160,6 +159,7 @@ class Rebuilds:
         return [build for builds in self._live.values() for build in builds if build.is_spare]
 
     def _follow(self, id: int) -> None:
+        """Acts on news of one appeal: cancels its needless builds, and ends it or lines up its next ones."""
         state, ledger, appeal = self._state, self._ledger, self._state.appeals.get(id)
         is_pending = id in state.indexes.pending_appeals
         if appeal and appeal.rounds and id not in self._scheduled:
@@ -216,16 +216,16 @@ class Rebuilds:
             while builds and held > free_workers:
                 held -= (build := builds.pop()).shards
                 self._ledger.cancel(build, "the queue needs its workers")
-                self._rest_until = self._ledger.now + REST_SHARE * usual_run_seconds(self._state)
+                self._rest_until = self._ledger.now + REST_SHARE * self._state.usual_run_seconds
             self._follow_news()
 
-    def _start_some(self, free_workers: int, *, is_cramped: bool) -> None:
+    def _start_some(self, free_workers: int, *, is_tiny_pool: bool) -> None:
         room = min(MOST_STARTS, (free_workers - self._held) // self._shards)
         is_resting = self._ledger.now < self._rest_until
         # People wait for a pending verdict, so its proof rests only while the queue may want its workers.
         for id, due in () if is_resting and self._state.queue else self._pending.items():
             if room > 0 and due <= self._ledger.now:
-                room -= self._start_for_verdict(id, room, is_cramped=is_cramped)
+                room -= self._start_for_verdict(id, room, is_tiny_pool=is_tiny_pool)
         for waiting in () if is_resting else (self._trying, self._opening):
             while waiting and room > 0:
                 if self._lacks_a_build(id := next(iter(waiting))):
@@ -234,15 +234,15 @@ class Rebuilds:
                 else:
                     del waiting[id]
 
-    def _start_for_verdict(self, id: int, room: int, *, is_cramped: bool) -> int:
-        """Of one that is pending. Returns how many builds it has started."""
+    def _start_for_verdict(self, id: int, room: int, *, is_tiny_pool: bool) -> int:
+        """Starts what a pending verdict needs, and returns how many builds that was."""
         state, appeal = self._state, self._state.appeals[id]
         purposes: list[Purpose]
         if appeal.opening:
             purposes, wake_at = ["rebuild"] * self._lacking_in_round(id, appeal), None
         else:
             proof = PendingProof(state, state.changes[id], appeal)
-            purposes, wake_at = proof.wanted(self._ledger.now, is_cramped=is_cramped)
+            purposes, wake_at = proof.wanted(self._ledger.now, is_tiny_pool=is_tiny_pool)
         for purpose in purposes[:room]:
             self._start(id, purpose)
         self._pending[id] = -math.inf if len(purposes) > room else wake_at or math.inf
@@ -257,7 +257,7 @@ class Rebuilds:
         return self._lacking_in_round(id, appeal) > 0
 
     def _lacking_in_round(self, id: int, appeal: Appeal) -> int:
-        """No more run than the score lacks. So it is complete only once all have ended, the slow ones too."""
+        """How many more to start. No more run than the score lacks, so a win waits for the slow ones."""
         live = sum(each.purpose == "rebuild" for each in self._live.get(id, ()))
         return (
             min(BUILDS_PER_PASS * (1 + appeal.round_passes), appeal.passes_lacking(self._state.thresholds))

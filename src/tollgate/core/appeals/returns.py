@@ -18,13 +18,13 @@ def return_key(change: Approval) -> str:
 
 
 def require_returnable(state: State, failed: Change) -> None:
-    """Check it last thing before the new change is recorded: a withdrawal may come at any moment."""
+    """Call it last thing before the return is recorded, since a withdrawal may come at any moment."""
     if not state.may_return(failed):
         raise Conflict(failed.no_return or f"change {failed.id} can no longer return")
 
 
 def in_place_of(failed: Change, approval: Approval) -> Approval:
-    """It rests on the failed change's request, so whatever takes that back stops it too.
+    """The approval of a return. It rests on the failed change's request, so taking that back stops it too.
 
     It owes passes for the commit's earlier failures, though not for those that are overturned.
     """

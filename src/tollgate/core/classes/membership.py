@@ -4,8 +4,7 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from tollgate.base.config import ChangeClass
-from tollgate.core.model import Membership
-from tollgate.core.owners import caseless
+from tollgate.core.model import Membership, caseless
 
 
 class Asker(NamedTuple):

@@ -16,9 +16,9 @@ from msgspec.structs import replace
 from tollgate.core import records as r
 from tollgate.core.appeals.model import Appeal
 from tollgate.core.model import Build, Candidate, ShardResult
+from tollgate.core.proof import controls
 from tollgate.core.quarantine.model import Runs, Withheld, listing_of, version_of
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls
 
 
 def lists_for_a_proof(state: State, suspect: Candidate) -> list[str]:
@@ -47,10 +47,10 @@ def of_one_list(state: State, suspect: Candidate, builds: Iterable[Build], versi
         is_alike = not version or build.state == "waiting" or _withholds(build, withheld, change)
         return build.quarantine == version and is_alike
 
-    return [each for each in builds if has_it(each) or _is_a_doubt(each)]
+    return [each for each in builds if has_it(each) or _is_failed_control(each)]
 
 
-def _is_a_doubt(build: Build) -> bool:
+def _is_failed_control(build: Build) -> bool:
     """A failed control can only speak for the change, so it counts whatever its list."""
     return build.state == "failed" and _is_control(build)
 
@@ -94,7 +94,7 @@ def still_holds(state: State, withheld: Withheld) -> bool:
 
 def has_verdicts_list(build: Build, appeal: Appeal, change: int) -> bool:
     has_it = build.quarantine == appeal.quarantine and _withholds(build, appeal.withheld, change)
-    return has_it or _is_a_doubt(build)
+    return has_it or _is_failed_control(build)
 
 
 def _withholds(build: Build, withheld: tuple[Withheld, ...], suspect: int) -> bool:

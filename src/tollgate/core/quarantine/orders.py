@@ -8,7 +8,7 @@ from tollgate.base.errors import Conflict
 from tollgate.base.wording import moment
 from tollgate.core import records as r
 from tollgate.core.ledger import Ledger
-from tollgate.core.limits import MOST_QUARANTINED
+from tollgate.core.model import MOST_QUARANTINED
 from tollgate.core.quarantine.model import QuarantinedTest
 from tollgate.core.state import State
 

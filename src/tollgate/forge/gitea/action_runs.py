@@ -4,7 +4,7 @@ Jobs may share a name, and Gitea writes no status that repeats that name's last 
 which have yet to pass, or to get a runner.
 """
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from datetime import datetime
 
 from msgspec import Struct
@@ -13,9 +13,11 @@ from msgspec.structs import replace
 from tollgate.forge.ci_reports import CI_BRANCHES, CheckResult, state_of
 from tollgate.forge.gitea import wire
 from tollgate.forge.gitea.api import GiteaApi
-from tollgate.forge.gitea.run_ids import RunIds
 from tollgate.forge.gitea.workflows import Workflows
 from tollgate.forge.interface import ForgeError, ForgeRefused
+
+MOST_ASKS = 100
+REMEMBERED_NUMBERS = 1000
 
 UNTOLD = "no webhook of Gitea told this leader of its jobs, and several may have that name"
 NO_JOB = "no job of a run that the gate's push began has that name"
@@ -23,6 +25,47 @@ REMEMBERED_RUNS = 50_000
 # A runner may take a job before Gitea has written its first status.
 EARLY_TASK_SECONDS = 60
 READINGS_OF_JOBS = 5
+
+
+class RunIds:
+    """Finds the id of a run of Gitea Actions from the number in its link, where no list or webhook gives it.
+
+    Ids count the runs of all repositories, and numbers only this one's, so ids grow at least as fast.
+    """
+
+    def __init__(self, number_of: Callable[[int], Awaitable[int | None]]) -> None:
+        """`number_of` gives None for an id that no run of this repository has."""
+        self._number_of = number_of
+        # By number, the least id that its run can have.
+        self._least: dict[int, int] = {}
+
+    def note(self, number: int, least_id: int) -> None:
+        self._least[number] = least_id
+        if len(self._least) > REMEMBERED_NUMBERS:
+            del self._least[min(self._least)]
+
+    def is_on_the_way_to(self, number: int) -> bool:
+        """After a search that found nothing: whether it only ran out of calls."""
+        return number in self._least
+
+    async def find(self, number: int) -> int | None:
+        """None if that takes too many calls. The next search goes on from there."""
+        for _ in range(MOST_ASKS):
+            ahead = (id - earlier for earlier, id in self._least.items() if earlier <= number)
+            id = number + max(ahead, default=0)
+            if (found := await self._number_of(id)) is None:
+                self.note(number, id + 1)
+            elif found < number:
+                self.note(found, id)
+                self.note(number, id + number - found)
+            elif found == number:
+                self.note(found, id)
+                return id
+            else:
+                # Its run was deleted, or hidden for a moment, so the search has gone too far.
+                self._least.clear()
+                break
+        return None
 
 
 class Job(Struct):
@@ -43,7 +86,7 @@ class _Run(Struct):
     event: str = ""
     run_number: int = 0
     html_url: str = ""
-    # As `FILE@REF`.
+    # Gitea writes this as `FILE@REF`.
     path: str = ""
 
 
@@ -125,7 +168,7 @@ class ActionRuns:
         return results
 
     async def _learn_id(self, commit: str, number: str, passed: CheckResult) -> CheckResult | None:
-        """As a webhook would have told it. If that fails, returns what the pass amounts to for now."""
+        """Finds the id that a webhook would have told. Failing that, it returns what the pass means now."""
         if number.isdecimal() and (id := await self._ids.find(int(number))):
             for job in (own := [each for each in await self._jobs(id) if each.head_sha == commit]):
                 self.announce(job)
@@ -197,7 +240,7 @@ def _number(link: str) -> str:
 
 
 def _named(status: str, jobs: Sequence[Job]) -> list[Job]:
-    """Of one run. A status is `WORKFLOW / JOB (push)`, trimmed, and both names may hold slashes."""
+    """Picks from one run's jobs. A status is `WORKFLOW / JOB (push)`, and both names may hold slashes."""
     fitting = (job.name for job in jobs if f" {status}".endswith(f" / {job.name} (push)"))
     name = max(fitting, key=len, default=None)
     return [job for job in jobs if job.name == name and job.head_branch.startswith(CI_BRANCHES)]

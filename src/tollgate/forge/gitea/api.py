@@ -12,10 +12,9 @@ from yarl import URL
 
 from tollgate.base.config import Gitea, Security
 from tollgate.base.errors import TollgateError
-from tollgate.forge.clock import ForgeClock
+from tollgate.forge.connection import ForgeClock, forge_context
 from tollgate.forge.gitea.wire import Identity
 from tollgate.forge.interface import ForgeError, ForgeRefused
-from tollgate.forge.tls import forge_context
 from tollgate.runtime.net import proxy_for
 from tollgate.runtime.tokens import Tokens
 

@@ -13,8 +13,7 @@ from tollgate.api.schemas import ChangeView
 from tollgate.base.config import Config, Gitea
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.forge.ci_reports import CheckSource
-from tollgate.forge.claims import covers_if_known
-from tollgate.forge.gitea import activity, code_owners, issues, news, rights, rules, settings, timeline, wire
+from tollgate.forge.gitea import code_owners, issues, news, rights, rules, settings, timeline, wire
 from tollgate.forge.gitea.api import PAGE, GiteaApi, Unwritable, segment
 from tollgate.forge.gitea.ci_source import GiteaSource
 from tollgate.forge.interface import (
@@ -35,6 +34,7 @@ from tollgate.forge.interface import (
     context_of,
     unverified,
 )
+from tollgate.forge.ownership import covers_if_known
 from tollgate.forge.timeline import Timeline
 from tollgate.forge.webhooks import Comment, require_signature
 from tollgate.runtime.tasks import all_of
@@ -45,7 +45,7 @@ OVERLAP_SECONDS = 3
 # Each pull request in a list costs Gitea some git calls, and few change between two syncs.
 RECENT_PAGE = 10
 JUDGED_AT_ONCE = 8
-# As many as GitHub lists.
+# GitHub lists no more either.
 MOST_COMMITS = 250
 
 
@@ -113,7 +113,7 @@ class GiteaForge:
 
     async def missed(self, since: float) -> list[Hint]:
         """Only its web pages list lost webhooks."""
-        return await activity.cancels(self._api, since - OVERLAP_SECONDS)
+        return await news.cancels(self._api, since - OVERLAP_SECONDS)
 
     async def updated(self, since: float | None, most: int | None = None) -> Listing:
         began, found = time.time(), await self._list(since, most)
@@ -263,13 +263,12 @@ class GiteaForge:
 
     async def pushes(self, pulls: Sequence[Pull], since: float) -> list[list[Push]]:
         logs = {
-            fork: await activity.pushes_by_ref(self._api, fork, since)
-            for fork in {each.fork for each in pulls}
+            fork: await news.pushes_by_ref(self._api, fork, since) for fork in {each.fork for each in pulls}
         }
         return [logs[each.fork].get(f"refs/heads/{each.branch}", []) for each in pulls]
 
     async def pushes_to_main(self, since: float) -> list[Push]:
-        log = await activity.pushes_by_ref(self._api, "", since - OVERLAP_SECONDS)
+        log = await news.pushes_by_ref(self._api, "", since - OVERLAP_SECONDS)
         return log.get(f"refs/heads/{self._branch}", [])
 
     async def may_write(self, login: str) -> bool:

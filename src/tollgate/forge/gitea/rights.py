@@ -5,7 +5,7 @@ from yarl import URL
 
 from tollgate.forge.gitea import wire
 from tollgate.forge.gitea.api import GiteaApi, Moved, Unwritable, segment
-from tollgate.forge.gitea.globs import names_branch
+from tollgate.forge.gitea.rules import names_branch
 from tollgate.forge.interface import ForgeError, ForgeRefused
 
 ADMIN = ("admin", "owner")

@@ -4,7 +4,6 @@ import re
 from collections.abc import Sequence, Set
 
 from tollgate.base.config import Gitea
-from tollgate.forge.gitea.globs import compile_glob, matches
 from tollgate.forge.gitea.wire import Check, Protection, PullRequest, Review
 from tollgate.forge.interface import context_of, own_contexts
 
@@ -12,6 +11,8 @@ from tollgate.forge.interface import context_of, own_contexts
 _KNOWN_VERSION = re.compile(r"v?(1\.(1?\d|2[0-7])|28)\.")
 # From 1.27 an owner or an admin can require workflows, which the API does not show.
 _HIDES_WORKFLOWS = re.compile(r"(?!v?1\.(1?\d|2[0-6])\.)")
+
+_TOKEN = re.compile(r"\\.|\[[^\]]+\]|\*\*|.", re.S)
 
 
 def beyond_judging(version: str, rule: Protection, settings: Gitea) -> str:
@@ -89,3 +90,39 @@ def unmet_checks(
     ]
     failed = next((why for why, state in unmet if state != "pending"), "")
     return failed, next((why for why, state in unmet if state == "pending"), "")
+
+
+def matches(pattern: str, text: str) -> bool:
+    return bool(compile_glob(pattern).fullmatch(text))
+
+
+def names_branch(rule: str, branch: str) -> bool:
+    """A rule's name is a pattern, or else a branch's name in any case."""
+    return rule.casefold() == branch.casefold() or bool(compile_glob(rule, "/").fullmatch(branch))
+
+
+def compile_glob(pattern: str, separators: str = "") -> re.Pattern[str]:
+    r"""Unlike fnmatch's, Gitea's patterns have `{a,b}`, `**` and `\` escapes.
+
+    `*` and `?` stop at `separators`. A malformed pattern matches nothing.
+    """
+    one = f"[^{re.escape(separators)}]" if separators else "."
+    plain = {"**": ".*", "*": f"{one}*", "?": one, "{": "(?:"}
+    parts, depth = [], 0
+    for token in _TOKEN.findall(pattern):
+        if token in plain:
+            parts.append(plain[token])
+            if token == "{":
+                depth += 1
+        elif depth and token in ",}":
+            parts.append("|" if token == "," else ")")
+            if token == "}":
+                depth -= 1
+        elif token.startswith("["):
+            parts.append(re.sub(r"^\[!", "[^", token))
+        else:
+            parts.append(re.escape(token[-1]))
+    try:
+        return re.compile("".join(parts), re.S)
+    except re.error:
+        return re.compile("(?!)")

@@ -92,7 +92,8 @@ async def connect(
     served = ages | {branch: _connected_at(counted, branch) if counted else None}
     target = {"url": _with_branches(url, served), "content_type": "json", "secret": secret}
     earlier = {hook.id: hook for hooks in shared.values() for hook in hooks}
-    has_ci |= any({*CI_EVENTS} <= {*(hook.events or ())} for hook in earlier.values() if len(served) > 1)
+    if len(served) > 1 and any({*CI_EVENTS} <= {*(hook.events or ())} for hook in earlier.values()):
+        has_ci = True
     events = ["pull_request", *CI_EVENTS] if has_ci else ["pull_request"]
     hook = {"type": "gitea", "active": True, "events": events, "config": target}
     await api.send("POST", f"{api.repo}/hooks", hook)
@@ -127,7 +128,7 @@ def _address(hook: wire.Hook) -> str:
 def _with_branches(address: str, ages: Mapping[str, int | None]) -> str:
     """A webhook that replaces another has the first one's age in its address."""
     return f"{address}?" + "&".join(
-        f"branch={quote(name, safe='')}" + f"&since={at}" * bool(at) for name, at in ages.items()
+        f"branch={quote(name, safe='')}" + (f"&since={at}" if at else "") for name, at in ages.items()
     )
 
 

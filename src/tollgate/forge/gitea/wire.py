@@ -20,7 +20,7 @@ class Permissions(Struct):
 
 
 class Identity(Struct):
-    """Of a repository. Another Gitea may have one with the same name and id."""
+    """Identifies a repository. Another Gitea may have one with the same name and id."""
 
     id: int
     full_name: str

@@ -168,7 +168,7 @@ class Workflows:
         files = await self._files(commit)
         return {
             status: [
-                file.path + " (which the gate can't parse)" * isinstance(workflow, _Unparsed)
+                f"{file.path} (which the gate can't parse)" if isinstance(workflow, _Unparsed) else file.path
                 for file, workflow in files
                 if workflow.may_write(status, file.name)
             ]

@@ -123,7 +123,7 @@ class GitHubSource:
             return None
         if news.check_run:
             result = self._of_run(news.check_run)
-            return news.check_run.head_sha, replace(result, doubt=ANY_RUN * self._is_actions)
+            return news.check_run.head_sha, replace(result, doubt=ANY_RUN if self._is_actions else "")
         return (news.sha, self._of_status(news, news.sender)) if news.context else None
 
     async def cancel(self, commit: str) -> None:
@@ -153,8 +153,9 @@ class GitHubSource:
         So while a workflow runs, the last check to pass stays open.
         """
         named = [each for each in results if each.by == ACTIONS and each.name in self._ci.checks]
-        has_passed = all(each.state == "passed" for each in named)
-        return self._absent(results) or [named[-1].name] * has_passed
+        if absent := self._absent(results):
+            return absent
+        return [named[-1].name] if all(each.state == "passed" for each in named) else []
 
     async def _workflow_runs(self, commit: str) -> list[_WorkflowRun]:
         path = f"{self._api.repo}/actions/runs?head_sha={commit}"

@@ -13,10 +13,9 @@ import msgspec
 from yarl import URL
 
 from tollgate.base.config import GitHub, Security
-from tollgate.forge.clock import ForgeClock
+from tollgate.forge.connection import ForgeClock, forge_context
 from tollgate.forge.github.limits import Limits, Resource
 from tollgate.forge.interface import ForgeError, ForgeRefused
-from tollgate.forge.tls import forge_context
 from tollgate.runtime.net import proxy_for
 
 TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=5)

@@ -27,9 +27,9 @@ class Deliveries:
         self._api = api
         # By id, when each recent failure happened, so that it is read once.
         self._seen: dict[int, float] = {}
-        # With the time of its reading. A later call's `since` shows that the caller has taken it.
+        # Each is kept with the time of its reading. A later call's `since` shows that it was taken.
         self._untaken: dict[int, tuple[float, wire.Delivery | None]] = {}
-        # When the last webhook came for each pull request. What came before this leader is a blind spell.
+        # When the last webhook came for each pull request. What came before this leader is an outage window.
         self._arrivals: dict[int, float] = {}
         self._began_at, self._has_log = time.time(), False
 

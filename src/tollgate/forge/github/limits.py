@@ -26,7 +26,8 @@ class Need(IntEnum):
     VITAL = 2
 
 
-# By need. GitHub allows 500 created items an hour and 80 a minute, and 180 writes a minute to one endpoint.
+# Each `Need` has its own limit. GitHub allows 500 created items an hour and 80 a minute, and 180 writes a
+# minute to one endpoint.
 CREATED_AN_HOUR = (420, 460, 500)
 CREATED_A_MINUTE = (50, 65, 75)
 WRITES_A_MINUTE = (100, 130, 160)
@@ -94,8 +95,10 @@ class Limits:
         crowded = any(adds and self._within(times, span) >= most[need] for adds, times, span, most in counts)
         if not self.has_room(resource, need) or (self._quotas and crowded):
             raise (ForgeError if need == Need.VITAL else Deferred)(LIMITED)
-        self._written.extend([self.now] * writes)
-        self._created.extend([self.now] * creates)
+        if writes:
+            self._written.append(self.now)
+        if creates:
+            self._created.append(self.now)
 
     def query_delay(self) -> float:
         """Counts a query, and gives the seconds that it should wait."""

@@ -15,7 +15,7 @@ from tollgate.forge.webhooks import Comment, cancels_in, texts_of
 OVERLAP_SECONDS = 60
 PAGE = 50
 MOST_REMEMBERED = 50_000
-# Of a pull request or a thread. The rest change nothing that the gate reads.
+# No other action on a pull request or a thread changes anything that the gate reads.
 _ACTIONS = (
     *("closed", "reopened", "edited", "synchronize", "converted_to_draft", "ready_for_review"),
     *("dismissed", "resolved", "unresolved"),
@@ -36,7 +36,7 @@ async def list_pulls(api: GitHubApi, size: int, **variables: object) -> wire.Pag
 
 def _about_text(number: int, text: Comment, news: wire.Delivery) -> Hint:
     speaks = any(map(addresses_the_gate, texts_of(text, news.changes)))
-    return Hint([number] * speaks, cancels=cancels_in(number, text, news.changes, news.sender))
+    return Hint([number] if speaks else [], cancels=cancels_in(number, text, news.changes, news.sender))
 
 
 class News:
@@ -108,7 +108,8 @@ class News:
                 if pull.forced.nodes:
                     detours[pull.number] = pull.forced.nodes
                 if pull.number not in self._read:
-                    found += [pull.number] * bool(self._requests(pull))
+                    if self._requests(pull):
+                        found.append(pull.number)
                 elif since is None or self._read[pull.number] != self._fingerprint(pull):
                     found.append(pull.number)
             if len(recent) < len(page.shown) or not page.next.has_next_page or (most and len(heads) >= most):

@@ -44,7 +44,7 @@ class RequiredCheck(NamedTuple):
 class Rules(Struct):
     needs_pull_request: bool = False
     approvals: int = 0
-    # For a pull request that Copilot opened in its own name.
+    # A pull request that Copilot opened in its own name needs so many.
     copilot_approvals: int = 0
     # Whether GitHub's review decision must be a yes.
     reviewed: bool = False
@@ -91,19 +91,22 @@ async def read_rules(api: GitHubApi, repo: Repo, protection: wire.Protection | N
     for rule in listed:
         if rule.type in ("pull_request", "required_status_checks"):
             rules.bypassed.add(rule.ruleset_id)
-            rules.needs_pull_request |= rule.type == "pull_request"
+            if rule.type == "pull_request":
+                rules.needs_pull_request = True
             for name in rule.parameters or ():
                 _add_parameter(rules, rule.parameters or {}, name, repo)
         elif rule.type == "required_linear_history" and repo.merge_method == "squash":
             pass
         elif rule.type.endswith(_AT_PUSH) or (rule.type == "required_signatures" and repo.signing_key):
-            rules.signed |= rule.type == "required_signatures"
+            if rule.type == "required_signatures":
+                rules.signed = True
             if await bypass(api, rule.ruleset_id) != "never":
                 rules.beyond[rule.type] = "move it to a ruleset that the App may not bypass"
         elif rule.type not in _HARMLESS:
             rules.add_beyond(rule.type)
-    # A squash lands none of the author's commits.
-    rules.signed &= repo.merge_method == "merge"
+    if repo.merge_method != "merge":
+        # A squash lands none of the author's commits.
+        rules.signed = False
     names = {name.casefold() for name in own_contexts(repo.branch)}
     own = {each for each in rules.checks if each.name.casefold() in names}
     rules.checks, rules.needs_gate = rules.checks - own, bool(own)

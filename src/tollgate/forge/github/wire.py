@@ -10,7 +10,7 @@ from tollgate.forge import webhooks
 
 T = TypeVar("T")
 
-# As the `app_id` of a classic rule's check.
+# A classic rule's check has this as its `app_id` if any App may report it.
 ANY_APP = -1
 
 
@@ -76,7 +76,7 @@ class RequiredReviews(Struct):
 
 
 class ClassicLists(Struct):
-    """Of a classic branch protection rule."""
+    """The lists that a classic branch protection rule has."""
 
     required_status_checks: RequiredChecks | None = None
     required_pull_request_reviews: RequiredReviews | None = None
@@ -185,7 +185,7 @@ class Sent(Struct):
 
 
 class Attempt(Struct):
-    """To deliver a webhook. A list of them leaves out the request."""
+    """An attempt to deliver a webhook. A list of them leaves out the request."""
 
     id: int
     delivered_at: datetime
@@ -196,7 +196,7 @@ class Attempt(Struct):
 
 
 class Node(Struct, rename="camel", kw_only=True):
-    """From GraphQL."""
+    """An object in a GraphQL reply."""
 
 
 class Nodes(Struct, Generic[T]):
@@ -231,7 +231,7 @@ class Actor(Node):
 
     @property
     def name(self) -> str:
-        """As REST has it. Without the suffix, a person could have an App's name."""
+        """Spells it as REST does. Without the suffix, a person could have an App's name."""
         return f"{self.login}[bot]" if self.kind == "Bot" else self.login
 
 
@@ -250,7 +250,7 @@ class Repository(Node):
 
 
 class Entry(Node):
-    """Of the timeline."""
+    """An entry of a pull request's timeline."""
 
     kind: str = field(name="__typename")
     id: str

@@ -15,7 +15,7 @@ from tollgate.git.commits import LandedChange, LandingCommit, parse_landed
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.mirror.mirror import Main, Mirror
-from tollgate.git.mirror.path_check import MOST_PATHS
+from tollgate.git.mirror.surveyor import MOST_PATHS
 
 # The conflict is reported then, with the rivals found so far.
 SEARCH_SECONDS = 2.0
@@ -42,7 +42,7 @@ async def touching(mirror: Mirror, steps: Sequence[tuple[str, str]], paths: Coll
 
 async def landings(mirror: Mirror, main: str, since: str, paths: Collection[str]) -> list[LandingCommit]:
     """The gate's commits on `main` that touched any of `paths`, and that `since` lacks. Newest first."""
-    # Not `git log` with paths: it leaves out a merge whose first parent `since` holds.
+    # `git log` with paths would leave out a merge whose first parent `since` holds.
     touched = await touching(mirror, await first_parent_steps(mirror, main, since), paths)
     objects = mirror.objects
     return [each for id in touched if (each := parse_landed(id, objects.tree_of(id), objects.message_of(id)))]
@@ -95,7 +95,7 @@ class ConflictFinder:
         if not await self._clash(main.history, commit, onto):
             return
         landed = await landings(self._mirror, main.commit, commit, paths)
-        # Oldest first. A squashed parent is in no later commit of main, so it is named beside main.
+        # The oldest comes first. A squashed parent is in no later commit of main, so it is named beside main.
         approved = [other.commit for landing in reversed(landed) for other in landing.changes]
         for landing in landed:
             before = self._mirror.objects.parents_of(landing.commit)[0]

@@ -5,14 +5,12 @@ import stat
 from collections.abc import Mapping
 
 from tollgate.git.objects import Objects
-from tollgate.git.reader import object_id
-from tollgate.git.trees import ABSENT, Entry, Listing
+from tollgate.git.trees import ABSENT, EMPTY_TREE, Entry, Listing
 from tollgate.runtime.turns import Turns
 
 # The trees of neighbouring builds have nearly all their folders in common.
 SHARED_LISTINGS, MOST_SHARED_BYTES = 2048, 2**13
 _shared_listing = functools.lru_cache(SHARED_LISTINGS)(Listing)
-_EMPTY_TREE = object_id(b"tree", b"")
 
 
 class Folders:
@@ -45,7 +43,7 @@ class Folders:
         for folder in sorted(folders.keys() - {b""}, key=len, reverse=True):
             written = await self._write(self.entry(folder).id, folders[folder], turns)
             above, _, name = folder.rpartition(b"/")
-            folders[above][name] = ABSENT if written.id == _EMPTY_TREE else written
+            folders[above][name] = ABSENT if written.id.hex() == EMPTY_TREE else written
         return (await self._write(self.id, folders[b""], turns)).id.hex()
 
     async def _write(self, folder: bytes, edits: Mapping[bytes, Entry], turns: Turns) -> Entry:
@@ -59,7 +57,7 @@ class Folders:
         return Entry(stat.S_IFDIR, bytes.fromhex(self._objects.write_tree(b"".join(pieces))))
 
     def _listing(self, id: bytes) -> Listing:
-        """Not to be edited."""
+        """The result may be shared, so it must not be edited."""
         if id not in self._listings:
             content = self._objects.read_tree(id)
             self._listings[id] = (_shared_listing if len(content) <= MOST_SHARED_BYTES else Listing)(content)

@@ -25,7 +25,7 @@ MOST_TREE_BYTES = 2**20
 MOST_COMPARED_AHEAD = 200
 CACHED_ENTRIES = 500_000
 REMEMBERED = 100_000
-# Of the files that git has merged.
+# This limits the memory for the files that git has merged.
 REMEMBERED_FILE_BYTES = 2**26
 
 # `MODE NAME<NUL>ID`, as it stands in a tree. Git rewrites any other mode when it merges.
@@ -33,7 +33,7 @@ _ENTRY = re.compile(rb"((?:40000|100644|100755|120000|160000) ([^\0]+)\0.{20})",
 _DIRECTORY, _FILE = b"40000 ", b"100"
 
 Path = tuple[bytes, ...]
-# By name, in git's order.
+# A directory's entries go by name, in git's order.
 Entries = dict[bytes, bytes]
 # One name's entries in the base, in ours and in theirs.
 Versions = tuple[bytes, bytes, bytes]
@@ -157,7 +157,7 @@ class TrivialMerges:
         return False
 
     def _folders_in(self, base: bytes, theirs: bytes) -> list[tuple[bytes, bytes]]:
-        """Those that both have, and that differ."""
+        """Returns the folders that both trees have, and that differ."""
         changed = self._difference(base, theirs)
         return [(old[-20:], new[-20:]) for _, old, new in changed if old[:6] == new[:6] == _DIRECTORY]
 
@@ -188,7 +188,8 @@ class TrivialMerges:
         """Saves reading this tree from disk."""
         if self._cached_entries > CACHED_ENTRIES:
             self._trees, self._cached_entries = {}, 0
-        self._cached_entries += len(entries) * (id not in self._trees)
+        if id not in self._trees:
+            self._cached_entries += len(entries)
         self._trees[id] = entries
 
     def _entries(self, id: bytes) -> Entries:
@@ -206,7 +207,7 @@ class TrivialMerges:
                 raise NeedsGit
             removed, added = (_parse(b"".join(side)) for side in unlike_entries(before, after))
             changed = [(name, old.get(name, b""), added.get(name, b"")) for name in removed | added]
-            # Or else their tree has a name twice, or something that is no entry.
+            # The sizes disagree if their tree has a name twice, or something that is no entry.
             if sum(len(now) - len(was) for _, was, now in changed) != len(after) - len(before):
                 raise NeedsGit
             self._differences[base, theirs] = changed

@@ -25,7 +25,10 @@ class JobsFiles:
         return self._jobs(self._entry(tree)) if self._path else None
 
     def in_merge(self, made: Planned) -> Found | None:
-        """Of one that was made with `names` watched. Most such trees never reach the disk."""
+        """Returns the jobs of a merge that was made with `names` watched.
+
+        Most such trees never reach the disk.
+        """
         if (entry := made.watched) is None:
             return self.in_tree(made.future.tree)
         return self._jobs(Entry(int(entry.partition(b" ")[0], 8), entry[-20:]) if entry else ABSENT)

@@ -65,7 +65,7 @@ class MergeBases:
         return self._landed.get(commit, serial + 1) <= serial
 
     async def base(self, commit: str, main: str, shared: Set[str] | None) -> str | None:
-        """Of `commit` and a future of `main` that lacks it. None: git has to search.
+        """The merge base of `commit` and a future of main that lacks it. None: git has to search.
 
         `shared`: the commits of `commit` that this future holds besides `main`'s. None if that is unknown.
         """
@@ -89,7 +89,10 @@ class MergeBases:
         return bases[0] if len(bases) == 1 else None
 
     async def _latest_of(self, forks: frozenset[str]) -> list[str]:
-        """Those that no other contains. A change that merged main into itself has several forks."""
+        """Returns the forks that no other contains.
+
+        A change that merged main into itself has several forks.
+        """
         if forks not in self._latest:
             if len(self._latest) > REMEMBERED:
                 self._latest.clear()

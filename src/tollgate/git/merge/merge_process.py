@@ -23,7 +23,7 @@ MERGES_PER_PROCESS = 5000
 
 class Attempt(NamedTuple):
     is_clean: bool
-    # With markers in the `conflicts`. Empty if git gave up.
+    # The tree has conflict markers in the files of `conflicts`. Empty if git gave up.
     tree: str
     conflicts: tuple[str, ...]
 

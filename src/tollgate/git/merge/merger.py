@@ -6,11 +6,16 @@ from dataclasses import dataclass, field
 from weakref import WeakSet
 
 from tollgate.git.command import GitFailed
-from tollgate.git.merge.attributes import AttributeFiles, Attributes
 from tollgate.git.merge.in_memory import FileMerge
 from tollgate.git.merge.merge_base import MergeBases
 from tollgate.git.merge.merge_process import Attempt
-from tollgate.git.merge.merge_tree import MOST_CONFLICTS, Conflicted, MergeProcesses
+from tollgate.git.merge.merge_tree import (
+    MOST_CONFLICTS,
+    AttributeFiles,
+    Attributes,
+    Conflicted,
+    MergeProcesses,
+)
 from tollgate.git.merge.routine import Outcome, RoutineMerges, Step
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.runtime.sidecar import SidecarLost
@@ -43,7 +48,7 @@ class Planned:
     future: Merged
     is_saved: bool = False
     conflict: Conflicted | None = None
-    # As in an `Outcome`.
+    # The next three fields mean what they do in an `Outcome`.
     files: tuple[FileMerge, ...] = ()
     damage: str = ""
     watched: bytes | None = None
@@ -78,7 +83,10 @@ class Merger:
         return self._mirror.has_fetched(commit) or self._mirror.has(commit)
 
     def read_ahead(self, commits: Collection[str]) -> None:
-        """For approved commits that are about to be planned. A plan meets any fault again, and reports it."""
+        """Reads approved commits that are about to be planned.
+
+        A plan meets any fault again, and reports it.
+        """
         with contextlib.suppress(GitFailed):
             missing = self._mirror.unfetched(commits)
             self._objects.read_ahead(each for each in commits if each not in missing)
@@ -97,7 +105,7 @@ class Merger:
     async def plan(
         self, onto: Merged, commit: str, main: str | None = None, *, shared: Set[str] | None = None
     ) -> Planned | None:
-        """Of a `merge`, onto a future that may itself be only planned. None if git must find the base."""
+        """Plans a `merge`, onto a future that may itself be only planned. None if git must find the base."""
         self._check(onto)
         await self.require(commit)
         if main:
@@ -124,9 +132,10 @@ class Merger:
             if not outcome.tree:
                 each.conflict, each.damage = self._conflicts.get(outcome.files), outcome.damage
                 continue
-            self.by_git += bool(outcome.files)
+            if outcome.files:
+                self.by_git += 1
             each.watched = outcome.watched
-            # Those of `onto` may have become fewer.
+            # The heads of `onto` may have become fewer since the plan.
             future.heads = (*_heads(each.onto, future.main), each.commit)
             if not outcome.alters_attributes:
                 future.attributes = each.onto.attributes
@@ -138,7 +147,7 @@ class Merger:
             while steps:
                 sweeps = self._mirror.maintenance.sweeps
                 outcomes = await self._routine.call(RoutineMerges.run, steps, sweeps)
-                # Or else it may have relied on objects that nobody held.
+                # After a sweep the run is repeated, since it may have relied on objects that nobody held.
                 if sweeps == self._mirror.maintenance.sweeps:
                     return outcomes
         return []
@@ -223,7 +232,7 @@ class Merger:
         return await self._attempt(onto, write(onto.tree, root), write(tree_of(theirs), root))
 
     async def without_attributes(self, ours: str, theirs: str) -> Attempt:
-        """For a question about edits, whose conflicts `merge=union` would hide."""
+        """Merges with no attribute files, since `merge=union` would hide the conflicts of edits."""
         self._forget_if_dropped()
         return await self._git.merge(ours, theirs, await self._attributes.none())
 

@@ -34,7 +34,7 @@ class Step(NamedTuple):
 
     # A tree on disk, or the number of an earlier step.
     onto: str | int
-    # For a tree on disk: the folder with its attribute files, if there is one yet.
+    # A tree on disk has this folder with its attribute files, if there is one yet.
     work_tree: Path | None
     base: str
     base_tree: str
@@ -50,7 +50,7 @@ class Outcome(NamedTuple):
     tree: str = ""
     is_saved: bool = False
     alters_attributes: bool = False
-    # Those that had to go to git, if nothing else stood in the way.
+    # These files had to go to git, if nothing else stood in the way.
     files: tuple[FileMerge, ...] = ()
     # Why one of its trees could not be read. Git checks no hash, so it must not be given that merge.
     damage: str = ""

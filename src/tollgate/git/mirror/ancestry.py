@@ -42,7 +42,7 @@ class Ancestry:
         return not await self.between([commit], [tip], limit=1)
 
     async def merge_bases(self, commit: str, heads: Iterable[str]) -> list[str]:
-        """Of `commit` and all `heads` together. Empty if they have no history in common."""
+        """The merge bases of `commit` and all `heads` together. Empty if they have no history in common."""
         return await self._merge_base("--all", commit, *heads)
 
     async def below_all(self, commits: Iterable[str]) -> list[str]:
@@ -50,7 +50,7 @@ class Ancestry:
         return await self._merge_base("--octopus", *commits)
 
     async def independent(self, commits: Iterable[str]) -> list[str]:
-        """Those that no other contains."""
+        """Returns the commits that no other one contains."""
         return await self._merge_base("--independent", *commits)
 
     async def _merge_base(self, *arguments: str) -> list[str]:

@@ -16,8 +16,7 @@ from tollgate.git.command import GitFailed, git, init_bare
 from tollgate.git.mirror.maintenance import Maintenance
 from tollgate.git.mirror.remote import OriginDown, Remote
 from tollgate.git.objects import CACHED_FACTS
-from tollgate.runtime.notifier import Notifier
-from tollgate.runtime.tasks import race
+from tollgate.runtime.tasks import Notifier, race
 
 ARRIVAL_POLL_SECONDS = 0.005
 MOST_FETCHED_AT_ONCE = 500
@@ -25,7 +24,7 @@ MOST_HASHED_BYTES = 2**25
 MOST_FETCHES = 16
 # If a fetch of more commits is refused, the origin's refs tell which of them it has for certain.
 FEW_COMMITS = 16
-# For the others, which may each need a fetch of its own.
+# So many of the other commits are fetched at once, since each may need a fetch of its own.
 MOST_DOUBTFUL_FETCHES = 2
 # A fetch of several commits that takes this long, and twice as long as usual, is made again in parts.
 LEAST_WAIT_SECONDS = 0.25
@@ -74,7 +73,7 @@ class Fetcher:
         # They came in large packs, and no ref of the mirror may lead to them yet.
         self._large: deque[str] = deque(maxlen=KEPT_LARGE)
         self._unfetched: list[str] = []
-        # By commit: the generation of the mirror that was seen to have it.
+        # This has the generation of the mirror that was seen to have each commit.
         self._seen_in: dict[str, int] = {}
         self._failed = Notifier()
 
@@ -101,7 +100,7 @@ class Fetcher:
         return problems
 
     def unasked(self, commits: Iterable[str]) -> list[str]:
-        """Those that are neither here nor on their way."""
+        """Returns the commits that are neither here nor on their way."""
         kinds = self._kinds([each for each in commits if each not in self._arrivals])
         return [commit for commit, kind in kinds.items() if not kind]
 
@@ -223,7 +222,7 @@ class Fetcher:
         return self._is_known(commit) or not self.lacks([commit])
 
     def lacks(self, commits: Collection[str]) -> set[str]:
-        """Those that are not here as commits."""
+        """Returns the ids that are not here as commits."""
         kinds = self._kinds(list(commits))
         return {commit for commit in commits if kinds.get(commit) != "commit"}
 
@@ -232,7 +231,7 @@ class Fetcher:
         return self._seen_in.get(commit) == self._maintenance.generation
 
     def _kinds(self, ids: Sequence[str]) -> dict[str, str | None]:
-        """Of those that are well formed."""
+        """Returns the kind of object for each id that is well formed."""
         if len(self._seen_in) > CACHED_FACTS:
             self._seen_in.clear()
         kinds: dict[str, str | None] = dict.fromkeys(filter(self._is_known, ids), "commit")

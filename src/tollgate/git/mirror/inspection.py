@@ -12,7 +12,8 @@ from tollgate.git.mirror.surveyor import Survey, Surveyor
 
 MOST_COVERED = 1000
 USUALLY_COVERED = 10
-# Of all those commits together, without their files. A squash has to copy their messages.
+# This limits the size of all those commits together, without their files. A squash has to copy their
+# messages.
 MOST_MESSAGE_BYTES = 8 * 2**20
 # Each part is worked out without a pause for the event loop.
 MOST_AT_ONCE = 1000
@@ -27,7 +28,7 @@ class CommitSpan(Struct, frozen=True):
 
 class Inspected(Struct, frozen=True):
     commit: str
-    # Newest first.
+    # The newest commit comes first.
     covers: tuple[str, ...]
     survey: Survey
     # What its paths are compared with.

@@ -4,7 +4,7 @@ from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from tollgate.base.errors import Unavailable
-from tollgate.core.limits import MOST_FORCED_OFF
+from tollgate.core.model import MOST_FORCED_OFF
 from tollgate.git.commits import read_landings
 from tollgate.git.mirror.mirror import Main, Mirror
 
@@ -50,7 +50,7 @@ async def ends_of_lost(mirror: Mirror, tip: str, main: Main) -> list[str]:
 
 
 class Lost(NamedTuple):
-    # By commit: the id of the first change that was approved after main lost it.
+    # Each commit has the id of the first change that was approved after main lost it.
     commits: dict[str, int]
     # Some of what main lost can't be read any more, so any commit of an earlier change may be part of it.
     unknown_below: int = 0
@@ -61,7 +61,7 @@ async def still_lost(mirror: Mirror, ends: Mapping[str, int], main: Main, after:
     found, unknown_below = dict[str, int](), 0
     # The oldest commits of a lost history stand for all of it, unless one is back or has been forgotten.
     roots_suffice = len(ends) < MOST_FORCED_OFF
-    # Newest first: a commit that main has lost twice is listed only with the later id.
+    # The newest come first, so that a commit that main has lost twice is listed only with the later id.
     for id in sorted({id for id in ends.values() if id > after}, reverse=True):
         tips = [commit for commit in ends if ends[commit] == id]
         lost = await lost_from(mirror, tips, main, fetching=False)

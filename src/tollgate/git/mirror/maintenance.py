@@ -39,7 +39,7 @@ T = TypeVar("T")
 
 TIDY_SECONDS = 20.0
 MOST_PACKS = 30
-# Of the 256 directories of loose objects, in one.
+# This counts the loose objects in just one of their 256 directories.
 MOST_LOOSE = 20
 # Past this, and twice what the last sweep kept, the merges that are no longer in use are deleted. So they
 # are once they take more than the disk has left.
@@ -104,7 +104,10 @@ class Maintenance:
             pack.unlink(missing_ok=True)
 
     async def require_graph(self) -> None:
-        """For `Ancestry`. A graph that lacks the newest commits will do."""
+        """Makes sure of the commit graph that `Ancestry` needs.
+
+        A graph that lacks the newest commits will do.
+        """
         if not self._graph_chain.exists():
             await self._write_graph()
         if not self._graph_chain.exists():
@@ -138,7 +141,7 @@ class Maintenance:
         self.scratch.mkdir(exist_ok=True)
 
     def _let_go(self) -> None:
-        """Of files that may have been deleted."""
+        """Lets go of files that may have been deleted."""
         self.objects.close()
         self.from_origin.close()
 
@@ -181,7 +184,7 @@ class Maintenance:
         return f"{damaged.name} does not match its checksum" if damaged else None
 
     async def rebuild(self, why: Exception) -> None:
-        """For a fault that git's own check does not find."""
+        """Empties the mirror, for a fault that git's own check does not find."""
         async with self._tidy_lock:
             await self._discard(why)
 

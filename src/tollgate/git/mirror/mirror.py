@@ -25,7 +25,8 @@ from tollgate.git.mirror.maintenance import Maintenance
 from tollgate.git.mirror.remote import DURABLE_REFS, PACKING, Credentials, OriginDown, Remote
 from tollgate.git.mirror.surveyor import Surveyor
 
-# Of the gate of one branch. No branch's name has an @, so none of these is inside another branch's folder.
+# These are the refs of the gate of one branch. No branch's name has an @, so none of these is inside another
+# branch's folder.
 FENCE = "refs/tollgate/branches/{}/@fence"
 PINS = "refs/tollgate/branches/{}/@pins/"
 FAILED = "refs/tollgate/branches/{}/@failed/"
@@ -76,7 +77,8 @@ class Mirror:
         # By ref: what the origin has taken from us, and only `work` has.
         self._pushed: dict[str, str] = {}
         maintenance.in_use["pushed"] = self._pushed.values
-        # By refspecs, since the last success: one fetch may keep failing while a narrower one works.
+        # Faults since the last success are counted by refspecs, since one fetch may keep failing while a
+        # narrower one works.
         self._local_faults: Counter[tuple[str, ...]] = Counter()
         # The other failed fetches since the last success.
         self._failures = 0
@@ -185,7 +187,7 @@ class Mirror:
 
     async def peek(self, ref: str) -> str | None:
         try:
-            # Not `ls-remote`, which would make the host list every ref that it has.
+            # `ls-remote` would make the host list every ref that it has.
             await self._remote.fetch(self.git_dir, "--write-fetch-head", ref)
         except OriginDown as error:
             if _NO_SUCH_REF in str(error):
@@ -227,7 +229,7 @@ class Mirror:
         return self.objects.kind(oid) == kind
 
     async def require(self, commits: Iterable[str]) -> None:
-        """For approved commits, which a new leader may not have yet."""
+        """Fetches approved commits, which a new leader may not have yet."""
         for problem in (await self.fetch(commit for commit in commits if not self.has(commit))).values():
             raise OriginDown(str(problem))
 
@@ -292,7 +294,7 @@ class Mirror:
     async def _fetch_refs(self, refspecs: tuple[str, ...], *, padded: bool) -> None:
         generation = self.generation
         try:
-            await self._remote.fetch(self._fetched, "--prune", *refspecs, *_PADDING * padded)
+            await self._remote.fetch(self._fetched, "--prune", *refspecs, *(_PADDING if padded else ()))
         except OriginDown as error:
             self.maintenance.remove_partial_packs()
             if _NO_SUCH_REF in str(error):
@@ -328,7 +330,7 @@ class Mirror:
         await self._copy(tips, [*tips.values(), *known], "--revs")
 
     async def _copy_pins(self) -> None:
-        """By name, since a walk would compare the trees of all the queued commits, which are here."""
+        """Copies them by name, since a walk would compare the trees of all the queued commits."""
         tags = self._take_pushed(*(name for name in self._pushed if name.startswith(self.pins_folder)))
         held = [self.objects.target_of(tag) for tag in tags.values()]
         failed = self._take_pushed(*(name for name in self._pushed if name.startswith(self.failed_folder)))
@@ -348,7 +350,7 @@ class Mirror:
             await git(self._fetched, "update-ref", "--stdin", stdin=updates, env=environment(DURABLE_REFS))
 
     async def last_main(self) -> Main:
-        """As of the last `refresh`."""
+        """Main, as of the last `refresh`."""
         if not (commit := self.ref(self.branch)):
             raise GitFailed("the mirror is being rebuilt")
         return await self.main_at(commit, self.ref(self.fence_ref))

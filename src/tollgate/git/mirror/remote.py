@@ -1,28 +1,40 @@
-"""The git commands that talk to the origin, with the settings that the gate relies on."""
+"""The git commands that talk to the origin, with the settings that the gate relies on.
+
+Pushes are spaced out for a host that allows only so many a minute.
+"""
 
 import asyncio
+import contextlib
+import math
 import re
 import shlex
 import sys
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
+from contextvars import ContextVar
 from pathlib import Path
 
 from tollgate.base.config import Repo
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.git.command import GitFailed, environment, git
 from tollgate.git.mirror.maintenance import Maintenance
-from tollgate.git.mirror.rate_limit import PushRateLimit
 from tollgate.runtime.git_auth import sign_in
+
+# The host's clock and another leader's differ from ours, and the host must still never count one too many.
+MARGIN = 1.03
+LEASE_POLL_SECONDS = 0.1
+
+_confirm_loan: ContextVar[Callable[[], Awaitable[None]]] = ContextVar("confirm_loan")
 
 # Gives the user and the password for the next command, such as a token that lasts an hour.
 Credentials = Callable[[], Awaitable[tuple[str, str]]]
 
 # A host may run hooks for each ref of a push, in silence. Gitea takes about 0.2 s.
 SECONDS_A_REF = 0.5
-# Long enough for a commit that has been fetched to be pinned.
+# This is long enough for a commit that has been fetched to be pinned.
 NEGOTIATING_SECONDS = 120.0
-# Not "origin": a URL under that name in the account's own configuration would come before ours.
+# The name is not "origin", since a URL under that name in the account's own configuration would come before
+# ours.
 _NAME = "tollgate-origin"
 
 # A ref that a power loss leaves empty would cost a new copy of the whole origin.
@@ -38,7 +50,7 @@ _SETTINGS = {
     "push.followTags": "false",
     "push.gpgSign": "false",
     "protocol.version": "2",
-    # Or a push ends by looking for a short id for each of the origin's refs.
+    # Without this, a push ends by looking for a short id for each of the origin's refs.
     "core.abbrev": "no",
 }
 # A landing is mostly versions of a few trees, whose best delta is the next version.
@@ -54,6 +66,88 @@ _LOCAL_TROUBLE = re.compile(
     r"|non-monotonic|Could not read [0-9a-f]{40}"
     r"|index file|invalid object|broken|does not point to a valid|did not send all necessary|not a git rep)"
 )
+
+
+class PushRateLimit:
+    """Spaces pushes out.
+
+    Turns are given in order of asking, so neither pins nor landings starve the other.
+    """
+
+    def __init__(self, pushes_per_minute: float | None) -> None:
+        self.gap_seconds = MARGIN * 60 / pushes_per_minute if pushes_per_minute else 0.0
+        self._line = asyncio.Lock()
+        self._holder: object = None
+        self._free_at = 0.0
+        self._leads_until = math.inf
+        self._began_at = self._push_seconds = 0.0
+
+    @property
+    def turn_seconds(self) -> float:
+        """The time from one push to the next, if they take as long as the last.
+
+        One that hung counts as one gap.
+        """
+        return self.gap_seconds + min(self._push_seconds, self.gap_seconds)
+
+    @contextlib.asynccontextmanager
+    async def turn(self) -> AsyncIterator[None]:
+        """Waits until a push is allowed, and keeps it for this task, which can then fill it."""
+        if not self.gap_seconds or self._holder is asyncio.current_task():
+            yield
+            return
+        async with self._line:
+            await self.until_free()
+            self._holder = asyncio.current_task()
+            try:
+                yield
+            finally:
+                self._holder = None
+
+    async def spend(self) -> None:
+        """Call just before each push."""
+        async with self.turn():
+            await self.until_free()
+            while self.gap_seconds and time.monotonic() > self._leads_until:
+                await asyncio.sleep(LEASE_POLL_SECONDS)
+            if self.gap_seconds and (confirm := _confirm_loan.get(None)):
+                await confirm()
+            self._began_at = time.monotonic()
+            self._free_at = self._began_at + self.gap_seconds
+
+    def note_end(self) -> None:
+        """Call after each push, whatever became of it. It may have reached the host only just now."""
+        self._push_seconds = time.monotonic() - self._began_at
+        self._free_at = max(self._free_at, time.monotonic() + self.gap_seconds / MARGIN)
+
+    def note_lease(self, seconds: float = math.inf) -> None:
+        """After so long the turns may be another leader's, as when this one wakes from a freeze."""
+        self._leads_until = time.monotonic() + seconds
+
+    def note_other_pusher(self) -> None:
+        """The last leader may have pushed until a moment ago."""
+        self._free_at = max(self._free_at, time.monotonic() + self.gap_seconds)
+
+    async def until_free(self, *, sooner: float = 0.0) -> None:
+        """Waits until a push is allowed, or until `sooner` seconds before that.
+
+        It keeps no place in the line.
+        """
+        while (wait := self._free_at - sooner - time.monotonic()) > 0:
+            await asyncio.sleep(wait)
+
+
+@contextlib.contextmanager
+def borrowed_turns(confirm: Callable[[], Awaitable[None]]) -> Iterator[None]:
+    """Lets the block push in another process's turns.
+
+    `confirm` runs just before each, and raises to stop it.
+    """
+    token = _confirm_loan.set(confirm)
+    try:
+        yield
+    finally:
+        _confirm_loan.reset(token)
 
 
 class OriginDown(Unavailable):
@@ -79,11 +173,14 @@ class Remote:
         return (await self.tips(branch)).get(branch)
 
     async def tips(self, pattern: str) -> dict[str, str]:
-        """By ref. Git also lists each branch whose name merely ends so."""
+        """Returns the commit of each branch that matches, by ref.
+
+        Git also lists each branch whose name merely ends so.
+        """
         return _by_ref(await self._list("--heads", _NAME, pattern))
 
     async def all_refs(self) -> dict[str, str]:
-        """Those that a fetch is shown."""
+        """Returns the refs that a fetch is shown."""
         return await asyncio.to_thread(_by_ref, await self._list("--refs", _NAME))
 
     async def head(self) -> tuple[str, str]:

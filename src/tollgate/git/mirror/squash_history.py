@@ -25,7 +25,8 @@ from tollgate.git.objects import Objects
 
 _MESSAGE = "Tollgate's history of squashed changes\n"
 COMMITS_PER_TURN = 200
-# Of merge bases that have several merge bases in turn. Below that, git goes by the commits' real parents.
+# Merge bases may have several merge bases in turn, and are followed to this depth. Below that, git goes by
+# the commits' real parents.
 MOST_LEVELS = 20
 
 
@@ -65,7 +66,7 @@ class Squashes:
         return {each[-1]: each[0] for each in parents}
 
     async def merge_bases(self, commit: str, heads: Sequence[str], history: str) -> list[str]:
-        """Of `commit`, and of `heads` that include `history`."""
+        """The merge bases of `commit` and of `heads`, which include `history`."""
         return await self.latest(await self._ancestry.merge_bases(commit, heads), history)
 
     async def latest(self, commits: Collection[str], history: str) -> list[str]:

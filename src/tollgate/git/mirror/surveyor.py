@@ -1,11 +1,14 @@
-"""Reads what a change's commit says and what it edits. All but a few reads are made in other processes.
+"""Reads what a change's commit says and what it edits, and refuses a tree that no machine could check out.
 
-Each read waits for git, and a burst of approvals needs tens of thousands. See journal/admission.md.
+Each read waits for git, and a burst of approvals needs tens of thousands. So all but a few are made in other
+processes. See journal/admission.md.
 """
 
 import asyncio
+import stat
 from collections.abc import Mapping
 from functools import partial
+from itertools import chain, islice, zip_longest
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,10 +16,19 @@ from tollgate.base.config import Repo
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.git.command import GitFailed
 from tollgate.git.commits import without_fixup
-from tollgate.git.mirror import path_check
 from tollgate.git.mirror.maintenance import Maintenance
 from tollgate.git.objects import MOST_TEXT, Objects
+from tollgate.git.trees import Difference
 from tollgate.runtime.sidecar import Sidecar
+
+MOST_PATHS = 100
+# A few trees that name each other many times can stand for billions of files.
+MOST_CHANGED = 2_000_000
+# So many are compared without a pause for the event loop.
+STRIDE = 500
+# Linux's limits, in bytes.
+LONGEST_NAME = 255
+LONGEST_PATH = 4095
 
 # A change to more files and directories would hold up its batch.
 QUICKLY_SURVEYED = 5000
@@ -24,6 +36,52 @@ QUICKLY_SURVEYED = 5000
 # A quiet gate then never starts one.
 FEW_CHANGES, FEW_FILES = 8, 200
 LARGE_AT_ONCE = 2
+
+
+async def changed_paths(objects: Objects, base: str, commit: str, most: int) -> tuple[str, ...] | None:
+    """The changed paths, or a sample of them. None if over `most` files and directories differ."""
+    by_folder: dict[bytes, list[bytes]] = {}
+    old, new = (bytes.fromhex(objects.tree_of(each)) for each in (base, commit))
+    for count, changed in enumerate(objects.differences(old, new), 1):
+        if problem := _problem(objects, changed):
+            raise TollgateError(f"commit {commit} can't be checked out: {problem}")
+        if count > most:
+            return None
+        if not changed.is_directory:
+            paths = by_folder.setdefault(changed.path[: -len(changed.name)], [])
+            if len(paths) < MOST_PATHS:
+                paths.append(changed.path)
+        if count % STRIDE == 0:
+            await asyncio.sleep(0)
+    return _sample(list(by_folder.values()))
+
+
+def _problem(objects: Objects, changed: Difference) -> str | None:
+    """Git's own check of the objects has found the rest, such as a path through `.git`."""
+    path, name, _, new = changed
+    if new.id and len(name) > LONGEST_NAME:
+        return f"the name of {_shown(path)} has {len(name)} bytes, and file systems take {LONGEST_NAME}"
+    if new.id and len(path) > LONGEST_PATH:
+        return f"the path {_shown(path)} has {len(path)} bytes, and Linux takes {LONGEST_PATH}"
+    if stat.S_ISLNK(new.mode):
+        if (size := objects.size_of(new.id)) > LONGEST_PATH:
+            return f"the link {_shown(path)} has a target of {size} bytes, and Linux takes {LONGEST_PATH}"
+        if not size or b"\0" in objects.read(new.id):
+            return f"the target of the symbolic link {_shown(path)} is empty or holds a NUL byte"
+    return None
+
+
+def _shown(path: bytes) -> str:
+    text = path.decode(errors="replace")
+    return repr(text if len(text) < 120 else f"{text[:80]}...{text[-30:]}")
+
+
+def _sample(folders: list[list[bytes]]) -> tuple[str, ...]:
+    """One path from each directory before a second from any, and directories from all over the tree."""
+    if len(folders) > MOST_PATHS:
+        folders = [folders[place * len(folders) // MOST_PATHS] for place in range(MOST_PATHS)]
+    paths = sorted(islice(filter(None, chain.from_iterable(zip_longest(*folders))), MOST_PATHS))
+    return tuple(path[:1000].decode(errors="replace") for path in paths)
 
 
 class Survey(NamedTuple):
@@ -34,7 +92,7 @@ class Survey(NamedTuple):
     paths: tuple[str, ...] | None
 
 
-# By commit.
+# Each commit has a survey, or the reason why it is refused.
 Surveys = dict[str, Survey | TollgateError]
 
 
@@ -55,7 +113,7 @@ class Surveyor:
 
     async def whole(self, base: str, commit: str) -> tuple[str, ...]:
         """It may take many seconds, so it has a process to itself."""
-        most = path_check.MOST_CHANGED
+        most = MOST_CHANGED
         async with self._large:
             sidecar = Sidecar(partial(_objects_in, self._git_dir))
             try:
@@ -83,7 +141,7 @@ def _is_unfinished(found: Survey | TollgateError | None) -> bool:
 
 
 def _objects_in(git_dir: Path) -> Objects:
-    """Only for reading, which needs no setting."""
+    """These objects are only read, which needs no setting."""
     return Objects(git_dir, Repo(url=str(git_dir)))
 
 
@@ -99,7 +157,7 @@ async def _survey(objects: Objects, bases: Mapping[str, str], most: int) -> Surv
     found: Surveys = {}
     for commit, base in bases.items():
         try:
-            paths = await path_check.changed_paths(objects, base, commit, most)
+            paths = await changed_paths(objects, base, commit, most)
         except Unavailable:
             raise
         except TollgateError as refusal:

@@ -35,7 +35,7 @@ class ArchiveRef:
         await asyncio.get_running_loop().run_in_executor(self._thread, self._reader.close)
 
     async def read(self, ids: Sequence[bytes]) -> list[bytes]:
-        """From this coordinator's copy. It raises unless each is whole."""
+        """Reads objects from this coordinator's copy. It raises unless each is whole."""
         return await asyncio.get_running_loop().run_in_executor(self._thread, self._reader.read, ids)
 
     async def blobs_of(self, segment: str) -> list[bytes]:
@@ -62,7 +62,10 @@ class ArchiveRef:
         return await self._fetch_into(self._git_dir)
 
     async def fetch_anew(self, needed: str) -> None:
-        """For a damaged copy. It may be the last of some segments, so it stays unless the origin has them."""
+        """Replaces a damaged copy.
+
+        It may be the last of some segments, so it stays unless the origin has them.
+        """
         fresh = self._git_dir.with_name(f"new-{self._git_dir.name}")
         await asyncio.to_thread(remove_folder, fresh)
         try:

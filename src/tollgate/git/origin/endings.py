@@ -27,7 +27,7 @@ def write_endings(objects: Objects, parent: str | None, endings: Sequence[Ending
 
 
 async def read_endings(git: Run, newest: str, lowest_id: int, after: str = "") -> list[Ending]:
-    """In order of id. A change whose ending was written twice has the later one.
+    """Returns the endings in order of id. A change whose ending was written twice has the later one.
 
     It leaves out the commit `after` and those before it, if the mirror has that.
     """
@@ -53,7 +53,10 @@ async def ended_ids(git: Run, newest: str | None) -> set[int]:
 
 
 async def _bodies(git: Run, newest: str, lowest_id: int, after: str = "") -> AsyncIterator[bytes]:
-    """Oldest first. The chain is never cut, so the event loop gets a turn after each."""
+    """Yields the commits' messages, oldest first.
+
+    The chain is never cut, so the event loop gets a turn after each.
+    """
     known = ("--ignore-missing", f"^{after}") if after else ()
     subjects = (await git("log", "--reverse", "--format=%H %s", newest, *known, "--")).splitlines()
     for first in range(0, len(subjects), COMMITS_AT_ONCE):

@@ -21,7 +21,7 @@ SMALL_GROUP = 32
 MOST_REPLACED = 2
 _HOLDER = "Tollgate's hold on failed commits\n"
 
-# By ref, the commits that it holds. None deletes it.
+# This maps each ref to the commits that it holds. None deletes it.
 Holds = Mapping[str, tuple[str, ...] | None]
 
 
@@ -49,7 +49,7 @@ class FailedCommits:
         return sum(len(held) < SMALL_GROUP for held in self._refs.values()) > MOST_SMALL_REFS
 
     async def read(self) -> None:
-        """As of the mirror's last `refresh`."""
+        """Reads the refs as of the mirror's last `refresh`."""
         mirror, groups = self._mirror, f"{self._folder}group-"
         self._refs = {
             ref: tuple(mirror.objects.parents_of(tip)) if ref.startswith(groups) else (tip,)

@@ -29,9 +29,9 @@ class Mark(Struct, frozen=True):
 
 
 class Owner(Struct, frozen=True):
-    # Made with a new store. A backup keeps it, and a gate that takes over a branch takes it on.
+    # This is made with a new store. A backup keeps it, and a gate that takes over a branch takes it on.
     gate: str = ""
-    # Made anew whenever a store catches up from the origin, so that two copies of it are told apart.
+    # This is made anew whenever a store catches up from the origin, so that two copies of it are told apart.
     copy: str = ""
 
 
@@ -58,25 +58,25 @@ class Promotion(Struct, frozen=True, omit_defaults=True):
     changes: tuple[int, ...]
     urgent: bool
     by: str
-    # None if an earlier release wrote it.
+    # It is None if an earlier release wrote the promotion.
     taken_along: tuple[int, ...] | None = None
 
 
-class Orders(Struct, frozen=True, omit_defaults=True):
-    """What admins have ordered, and what else a restore must bring back that no pin or ending tells."""
+class AdminCommands(Struct, frozen=True, omit_defaults=True):
+    """What admins' commands have left in force, and what else a restore needs that no pin or ending tells."""
 
-    # The event of the last order.
+    # This is the index of the last order's event.
     index: int
-    # The oldest that is in force. The others are in `more_freezes`.
+    # This is the oldest pause that is in force. The others are in `more_freezes`.
     freeze: Freeze | None = None
     drained: tuple[str, ...] = ()
-    # The front of the queue, in order.
+    # These make up the front of the queue, in order.
     promoted: tuple[Promotion, ...] = ()
-    # Queued changes that an admin has yet to confirm after a restore.
+    # An admin has yet to confirm these queued changes after a restore.
     untraced: tuple[int, ...] = ()
-    # By commit that a forced push took off main: the first change that was approved after that.
+    # Each commit that a forced push took off main has the first change that was approved after that.
     forced_off: dict[str, int] = {}
-    # Main as the gate knew it, until a landing follows. It shows what main lost while no leader ran.
+    # This is main as the gate knew it, until a landing follows. It shows what main lost while no leader ran.
     main: str = ""
     more_freezes: tuple[Freeze, ...] = ()
     quarantined: tuple[QuarantinedTest, ...] = ()
@@ -90,32 +90,32 @@ class Fence(Struct, frozen=True):
     """An origin that the gate has never written to has a mark of zeros."""
 
     mark: Mark = Mark(0, 0, 0, 0)
-    # The last landing that was pushed, and the commits that it put on main.
+    # These are the last landing that was pushed, and the commits that it put on main.
     landing: str | None = None
     commits: tuple[str, ...] = ()
     owner: Owner = field(default_factory=Owner)
-    # The newest commit of the endings.
+    # This is the newest commit of the endings.
     endings: str | None = None
-    orders: Orders | None = None
+    orders: AdminCommands | None = None
     # A restore has found the pins to be old, and the next orders will list their changes as untraced.
     doubts_pins: bool = False
     home: Home | None = None
     # From then on, the ids of webhooks have their present prefix.
     named_since: float = 0.0
-    # The host has lost pushes: where its main is, and where it belongs. It tells the next leader.
+    # If the host has lost pushes, this tells the next leader where its main is, and where that belongs.
     putting_back: tuple[str, str] | None = None
     # Every format before 7 wrote 1. A release refuses a fence of a later one, so none can be rolled back to.
     version: Literal[1, 7] = VERSION
 
     @property
     def main(self) -> str | None:
-        """As the gate knew it."""
+        """Main, as the gate knew it."""
         return (self.orders and self.orders.main) or next(reversed(self.commits), None)
 
 
 class FenceCommit(Struct, frozen=True):
     fence: Fence = Fence()
-    # None if the origin has no fence. The rest is then from the last one that this mirror saw, if any.
+    # It is None if the origin has no fence. The rest is then from the last one that this mirror saw, if any.
     commit: str | None = None
     history: str | None = None
 
@@ -141,7 +141,7 @@ def read_fence(objects: Objects, ref: str, commit: str) -> FenceCommit:
 
 
 async def fences_by_branch(mirror: Mirror) -> dict[str, Fence]:
-    """Those of all the gates on the origin."""
+    """The fences of all the gates on the origin."""
     await mirror.refresh(pins=False, also=[FENCE.format("*")])
     before, after = FENCE.split("{}")
     found = {}

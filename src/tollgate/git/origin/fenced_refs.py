@@ -17,9 +17,8 @@ from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.origin.failed_commits import FailedCommits, Holds
 from tollgate.git.origin.fence import Fence, FenceCommit, Mark, Owner, read_fence, write_fence
 from tollgate.git.origin.pins import Edits, Pins
-from tollgate.git.origin.push import push
+from tollgate.git.origin.push import SharedPushes, push
 from tollgate.git.origin.replicas import Replicas
-from tollgate.git.origin.shared_pushes import SharedPushes
 
 
 class Fenced(Unavailable):
@@ -35,20 +34,21 @@ class FencedRefs:
 
     def __init__(self, mirror: Mirror, owner: Callable[[], Owner], replicas: type[Replicas]) -> None:
         self._mirror, self._objects, self._owner = mirror, mirror.objects, owner
-        # The fence as last read or written. None whenever a push may have changed it unseen.
+        # This is the fence as last read or written, or None whenever a push may have changed it unseen.
         self._seen: FenceCommit | None = None
         self.main: Main | None = None
-        # The fence that the origin last took from this leader, and those that it may have taken since.
+        # These are the last fence that the origin took from this leader, and any that it may have since.
         self._own_fences: set[str | None] = set()
-        # In those. Zero until the origin has taken one.
+        # This is the epoch in those fences. It is 0 until the origin has taken one.
         self._own_epoch = 0
         self._replicas = replicas(mirror, self._is_set_back)
-        # The endings under the last of those that it was seen to have.
+        # This is the commit of endings in the last of those fences that the origin was seen to have.
         self.newest_endings: str | None = None
-        # As they were under the fence in `_seen`, with their commits in this generation of the mirror.
+        # These are as they were under the fence in `_seen`, with their commits in this generation of the
+        # mirror.
         self.pins, self.failed = Pins(mirror), FailedCommits(mirror)
         self._generation = mirror.generation
-        # In a row, of those that were meant to succeed.
+        # This counts the failures in a row, among the pushes that were meant to succeed.
         self.failed_pushes = 0
         self.pushes = SharedPushes(mirror.pace, self._push)
 

@@ -27,7 +27,10 @@ _KEY_CHECK_REF = f"{_FOLDER}{secrets.token_hex(8)}"
 
 
 def with_remedy(refusal: PushRefused) -> str:
-    """Of a landing. The gate's key or an author's may have lost the host's trust since the approval."""
+    """Adds advice to the refusal of a landing.
+
+    The gate's key or an author's may have lost the host's trust since the approval.
+    """
     if not _ABOUT_SIGNATURES.search(str(refusal)):
         return str(refusal)
     return (
@@ -109,7 +112,7 @@ class HostCheck:
                     f". The host must trust repo.signing_key for the committer, {repo.committer_email}"
                     if repo.signing_key
                     else ". To sign the gate's commits, set repo.signing_key"
-                ) + ": see docs/git.md#signed-commits"
+                ) + ": see docs/reference/git.md#signed-commits"
             raise PushRefused(f"the gate may not push to {repo.branch}: {refusal}{advice}")
 
     async def requires_signatures(self) -> bool:

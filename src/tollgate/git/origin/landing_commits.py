@@ -1,6 +1,11 @@
-"""Writes the commits that one push puts on main."""
+"""Writes the commits that one push puts on main.
+
+A tag such as `[skip ci]` in one commit silences the host's run for the whole push. So such a tag is kept only
+if every change in the push has it.
+"""
 
 import asyncio
+import re
 from collections.abc import Sequence, Set
 
 from tollgate.base.errors import TollgateError
@@ -8,11 +13,17 @@ from tollgate.git.commits import LandingStep, one_line, write_merge
 from tollgate.git.mirror import squash_history as history
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.objects import Objects
-from tollgate.git.origin.skip_tags import skipped_by, without_tags
 from tollgate.git.origin.squash import write_squash
 
 # With an RSA key, signing a whole push would hold the event loop for about as long as a lease.
 WRITTEN_AT_ONCE = 50
+
+_SERVICES = (
+    rb"ci|actions|azp|azure[ -]?pipelines|travis(?:[ -]?ci)?|appveyor|cd|netlify|cf-pages|render|deploy"
+)
+_TAG = re.compile(
+    rb"(?i)\[(?:(?:skip|no)[ _-](%s)|(%s)[ _-]skip)\]|\*\*\*NO_(CI)\*\*\*" % (_SERVICES, _SERVICES)
+)
 
 
 async def write_landing(
@@ -58,3 +69,17 @@ def _finished(objects: Objects, commit: str, services: Set[bytes]) -> str:
     if services:
         commit = objects.reword(commit, without_tags(objects.commit(commit).message, services))
     return objects.signed(commit)
+
+
+def skipped_by(text: bytes) -> set[bytes]:
+    """The services that its tags name."""
+    return set(map(_service, _TAG.finditer(text)))
+
+
+def without_tags(text: bytes, services: Set[bytes]) -> bytes:
+    """The words stay, in round brackets, which no host reads."""
+    return _TAG.sub(lambda tag: b"(%s)" % tag[0].strip(b"[*]") if _service(tag) in services else tag[0], text)
+
+
+def _service(tag: re.Match[bytes]) -> bytes:
+    return (tag[1] or tag[2] or tag[3]).lower()

@@ -12,14 +12,13 @@ from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.origin.endings import read_endings, write_endings
 from tollgate.git.origin.failed_commits import Keeping
-from tollgate.git.origin.fence import Fence, Home, Mark, Orders, Owner
+from tollgate.git.origin.fence import AdminCommands, Fence, Home, Mark, Owner
 from tollgate.git.origin.fenced_refs import Fenced, FencedRefs, FenceLost
 from tollgate.git.origin.host_check import HostCheck
 from tollgate.git.origin.landing_commits import write_landing
-from tollgate.git.origin.landings import landings_since
+from tollgate.git.origin.landings import Vouch, landings_since, relink
 from tollgate.git.origin.pins import OtherKey, Pin
 from tollgate.git.origin.push import PushRefused
-from tollgate.git.origin.relinking import Vouch, relink
 from tollgate.git.origin.replicas import Replicas
 
 __all__ = [
@@ -91,12 +90,12 @@ class Origin:
             return (await self._refs.read())[1].fence
 
     async def last_fence(self) -> Fence:
-        """At the last read or push."""
+        """The fence at the last read or push."""
         async with self._lock:
             return (await self._refs.recall())[1].fence
 
     async def has_fence(self) -> bool:
-        """At the last read."""
+        """Whether the origin had a fence at the last read."""
         async with self._lock:
             return (await self._refs.recall())[1].commit is not None
 
@@ -109,7 +108,9 @@ class Origin:
         vouch: Vouch | None = None,
         lost_main: str = "",
     ) -> Fence:
-        """Returns the fence as it was. From then on, no push sent earlier can happen.
+        """Returns the fence that it replaced. From then on, no fenced push that was sent earlier can happen.
+
+        If an old leader's push gets in first, it tries again from that fence, which then names that landing.
 
         Of the squashes on main that the fence does not know of, `vouch` picks those that this gate made.
         `lost_main` is where main was, if the host has gone back since.
@@ -178,7 +179,7 @@ class Origin:
         steps: Sequence[LandingStep],
         unpin: Sequence[str] = (),
         endings: Sequence[Ending] = (),
-        orders: Orders | None = None,
+        orders: AdminCommands | None = None,
         own_endings: Callable[[Sequence[str]], Sequence[Ending]] = lambda _: (),
         keeping: Keeping = _AS_IT_IS,
     ) -> tuple[tuple[str, ...], Main]:
@@ -193,6 +194,7 @@ class Origin:
             main, seen = await self._refs.recall()
             if main.commit != base or not self._mirror.has(main.history):
                 main, seen = await self._refs.read()
+            # The host may have objected just to the pins, so a refused push is tried once more without them.
             for with_pins in (True, False):
                 self._refs.require_holding(mark, seen)
                 if seen.fence.landing == landing_id:
@@ -225,7 +227,10 @@ class Origin:
             raise refusal
 
     async def push_refs(self, refspecs: Sequence[str]) -> None:
-        """For refs that need no lease. Under a pace they share the next push. No ref may be in two calls."""
+        """Pushes refs that need no lease.
+
+        Under a pace they share the next push. No ref may be in two calls.
+        """
         await self._refs.pushes.ride(refspecs)
 
     async def pin(
@@ -262,12 +267,13 @@ class Origin:
         mark: Mark,
         names: Sequence[str],
         endings: Sequence[Ending] = (),
-        orders: Orders | None = None,
+        orders: AdminCommands | None = None,
         keeping: Keeping = _AS_IT_IS,
     ) -> bool:
-        """Also gathers pins that have spread over many refs. Pushes only if there is something to do.
+        """Drops those pins, and gathers any that have spread over many refs.
 
-        Returns False if the host took the endings alone, as it won't delete pins.
+        Pushes only if there is something to do. Returns False if the host took the endings alone, as it won't
+        delete pins.
         """
         async with self._lock:
             seen, with_pins = (await self._refs.recall())[1], True
@@ -292,7 +298,7 @@ class Origin:
             raise PushRefused("the origin's fence keeps moving: does another gate use this branch?")
 
     async def read_pins(self) -> list[Pin]:
-        """In order of id, then of epoch."""
+        """Returns the pins in order of id, then of epoch."""
         async with self._lock:
             await self._refs.read_with_pins()
         # What a change covers only shrinks, so of two with one name the smaller is the later.
@@ -304,14 +310,17 @@ class Origin:
         return await read_endings(self._mirror.git, newest, lowest_id) if newest else []
 
     async def endings_since(self, known: str, lowest_id: int) -> list[Ending]:
-        """As of the last read or push. Its cost does not grow with the endings up to the commit `known`."""
+        """Returns the endings after `known`, as of the last read or push.
+
+        Its cost does not grow with the endings up to the commit `known`.
+        """
         newest = (await self.last_fence()).endings
         return await read_endings(self._mirror.git, newest, lowest_id, known) if newest else []
 
     async def landed_since(self, base: str | None, main: Main) -> list[LandingCommit]:
         return (await landings_since(self._mirror, self._owner().gate, base, main.commit)).own
 
-    def _carrying(self, fence: Fence, endings: Sequence[Ending], orders: Orders | None) -> Fence:
+    def _carrying(self, fence: Fence, endings: Sequence[Ending], orders: AdminCommands | None) -> Fence:
         newest = write_endings(self._objects, fence.endings, endings) if endings else fence.endings
         return replace(
             fence,

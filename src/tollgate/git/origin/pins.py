@@ -52,7 +52,7 @@ class Pin(Struct, frozen=True, omit_defaults=True, gc=False):
     # A queued commit that is approved again under another key gets one more pin, for that key.
     other_key: str | None = None
     approved_at: float | None = None
-    # With `other_key`: the further approvers so far. The last may be that key's.
+    # A pin with `other_key` lists the further approvers so far. The last may be that key's.
     also_by: tuple[str, ...] = ()
 
     @property
@@ -75,8 +75,8 @@ class _Message(Struct):
     pins: list[Pin]
     # 3 if it has `beneath`, so that an older release does not read such pins as whole.
     version: Literal[2, 3] = 2
-    # By a pin's place: that of an earlier pin, whose covers are the rest of its own. Git reads every tag at
-    # each fetch and push, and in full those of a stack of 1,000 would take 21 MB.
+    # This maps a pin's place to that of an earlier pin, whose covers are the rest of its own. Git reads every
+    # tag at each fetch and push, and in full those of a stack of 1,000 would take 21 MB.
     beneath: dict[int, int] | msgspec.UnsetType = msgspec.UNSET
 
     @classmethod
@@ -118,7 +118,7 @@ class Group(NamedTuple):
     pins: dict[str, Pin]
 
 
-# By ref. None deletes it.
+# This maps each ref to its new group. None deletes it.
 Edits = Mapping[str, Group | None]
 
 
@@ -142,7 +142,7 @@ class Pins:
         return sum(len(group.pins) < SMALL_GROUP for group in self.groups.values()) > OWN_PUSH_FACTOR * FEW
 
     async def read(self, folder: str | None = None) -> dict[str, Group]:
-        """As of the mirror's last `refresh`."""
+        """Reads the groups as of the mirror's last `refresh`."""
         groups, fields = {}, iter((await self._mirror.pins(folder or self._folder)).split(b"\0"))
         turns = Turns()
         for name, commit, message in zip(fields, fields, fields, strict=False):
@@ -165,7 +165,7 @@ class Pins:
         return {self._new_ref(): Group(top, _by_name(members)) for top, members in stacks}
 
     def dropping(self, names: Collection[str], *, with_landing: bool) -> Edits:
-        """Also gathers the small refs, if there are many."""
+        """Returns the edits that drop those pins. They also gather the small refs, if there are many."""
         edits: dict[str, Group | None] = {}
         touched = (each for each in self.groups.items() if not each[1].pins.keys().isdisjoint(names))
         for ref, group in islice(touched, MOST_EDITED):

@@ -1,18 +1,31 @@
-"""One atomic push, and whether it certainly failed or may have happened."""
+"""One atomic push, and whether it certainly failed or may have happened.
 
+Under a limit on pushes, refs that need no lease ride along with the next push, and never take a landing's
+turn (`SharedPushes`).
+"""
+
+import asyncio
 import contextlib
 import re
 import secrets
-from collections.abc import AsyncIterator, Mapping, Sequence, Set
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence, Set
+from dataclasses import dataclass, field
 
 from tollgate.base.errors import Unavailable
 from tollgate.git.command import GitFailed
 from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.mirror.remote import OriginDown
+from tollgate.git.mirror.remote import OriginDown, PushRateLimit
+from tollgate.runtime.tasks import race
 
 _AMBIGUOUS = re.compile(r"dst refspec (\S+) matches more than one")
 # A row of git's report on a ref that the origin has: `FLAG<tab>FROM:TO<tab>OLD...NEW`.
 _PRESENT = re.compile(r"^.\t[^:]+:(\S+)\t([0-9a-f]{40})\.\.", re.M)
+
+# A refusal does not say whose refs the host objects to. So for this many turns, each pushes alone.
+TURNS_APART = 6
+
+Push = Callable[[Sequence[str], Mapping[str, str]], Awaitable[None]]
 
 
 class PushRefused(Unavailable):
@@ -67,7 +80,8 @@ async def _literally(mirror: Mirror, refspecs: Sequence[str]) -> AsyncIterator[l
             continue
         made += f"create {folder}/{number}/{target} {source.lstrip('+')}\n"
         deleted += f"delete {folder}/{number}/{target}\n"
-        patterns.append(f"{'+' * source.startswith('+')}{folder}/{number}/refs/*:refs/*")
+        force = "+" if source.startswith("+") else ""
+        patterns.append(f"{force}{folder}/{number}/refs/*:refs/*")
     if not patterns:
         raise PushRefused("git can't delete a ref of the gate while a branch or tag has its name")
     await mirror.git("update-ref", "--stdin", stdin=made.encode())
@@ -89,3 +103,72 @@ def _explain(error: GitFailed) -> Unavailable:
         refusal.states = states
         return refusal
     return OriginDown(f"can't push to the origin: {error}")
+
+
+@dataclass(eq=False)
+class _Rider:
+    refspecs: Sequence[str]
+    has_ridden: asyncio.Event = field(default_factory=asyncio.Event)
+    error: BaseException | None = None
+
+
+class SharedPushes:
+    def __init__(self, pace: PushRateLimit, push: Push) -> None:
+        self._pace, self._push = pace, push
+        self._waiting: list[_Rider] = []
+        self._apart_until = 0.0
+
+    async def lead(self, refspecs: Sequence[str], leases: Mapping[str, str]) -> None:
+        """Takes along all that waits. If the refusal `was_shared`, the next try is alone."""
+        async with self._pace.turn():
+            riders = list[_Rider]()
+            if time.monotonic() >= self._apart_until:
+                riders, self._waiting = self._waiting, []
+            try:
+                await self._push([*refspecs, *(each for rider in riders for each in rider.refspecs)], leases)
+            except BaseException as error:
+                if riders and isinstance(error, PushRefused):
+                    error.was_shared = True
+                    self._apart_until = time.monotonic() + TURNS_APART * self._pace.gap_seconds
+                for rider in riders:
+                    rider.error = error
+                raise
+            finally:
+                for rider in riders:
+                    rider.has_ridden.set()
+
+    async def ride(self, refspecs: Sequence[str]) -> None:
+        """Sends the refs in the next push, or in one of their own if nobody else wants the turn.
+
+        It is refused only by itself.
+        """
+        if not self._pace.gap_seconds:
+            await self._push(refspecs, {})
+            return
+        self._waiting.append(rider := _Rider(refspecs))
+        try:
+            await race(self._until_carried(rider), self._lead_if_still_waiting(rider))
+        except PushRefused as refusal:
+            if not refusal.was_shared:
+                raise
+            await self._push(refspecs, {})
+        finally:
+            if rider in self._waiting:
+                self._waiting.remove(rider)
+
+    async def _until_carried(self, rider: _Rider) -> None:
+        await rider.has_ridden.wait()
+        if isinstance(rider.error, PushRefused | OriginDown):
+            raise rider.error
+        if rider.error:
+            raise OriginDown("can't push to the origin: the push was broken off")
+
+    async def _lead_if_still_waiting(self, rider: _Rider) -> None:
+        # It joins the line last, behind any landing that is ready by then.
+        await self._pace.until_free()
+        async with self._pace.turn():
+            if rider in self._waiting:
+                self._waiting.remove(rider)
+                await self.lead(rider.refspecs, {})
+            else:
+                await self._until_carried(rider)

@@ -33,7 +33,7 @@ class Replicas:
     def __init__(self, mirror: Mirror, is_set_back: Callable[[str | None], bool]) -> None:
         """`is_set_back` says whether a fence, or the lack of one, is older than this leader's own."""
         self._mirror, self._is_set_back = mirror, is_set_back
-        # As last believed or pushed.
+        # These are the tips that were last believed or pushed.
         self._known: Tips | None = None
         self._has_pushed_unseen = False
         # Whether the last fetch was older than that.
@@ -72,7 +72,10 @@ class Replicas:
             await asyncio.sleep(POLL_SECONDS)
 
     async def peek_fence(self) -> str | None:
-        """As the mirror's. The primary lists all its refs, so it is asked only on a host that has lagged."""
+        """Returns the origin's fence right now.
+
+        The primary lists all its refs, so it is asked only on a host that has lagged.
+        """
         mirror = self._mirror
         if not mirror.has_lagged:
             return await mirror.peek_fence()
@@ -112,7 +115,7 @@ class Replicas:
 
 async def fetch_just_pushed(mirror: Mirror, commit: str) -> None:
     """Raises what is wrong with it. On a host that has lagged, it gets time to reach the replica."""
-    deadline = time.monotonic() + CATCH_UP_SECONDS * mirror.has_lagged
+    deadline = time.monotonic() + (CATCH_UP_SECONDS if mirror.has_lagged else 0)
     while problem := (await mirror.fetch([commit])).get(commit):
         if not isinstance(problem, NotOnOrigin) or time.monotonic() >= deadline:
             raise problem

@@ -1,6 +1,9 @@
 """A squashed commit, which keeps all that git shows of its originals' authors and messages.
 
 Git reads the originals, as it knows their encodings and where their trailers are. They stay bytes from there.
+
+A branch that merges main after its revert lands all its work again, though its commits count as merged. Its
+squash then also keeps the authors and messages of the earlier ones (`landing_again`).
 """
 
 import asyncio
@@ -12,15 +15,65 @@ from tollgate.git.command import GitFailed
 from tollgate.git.commits import LandingStep, one_line, trailers, without_fixup
 from tollgate.git.mirror.inspection import MOST_MESSAGE_BYTES
 from tollgate.git.mirror.mirror import Main, Mirror
-from tollgate.git.origin.relanding import landing_again
+from tollgate.git.trees import differences
+
+# A long-lived branch has ever more squashed commits. The newest so many are looked at.
+MOST_COMMITS = 100
+_WHOLE, _IN_CONFLICT, _MISSING = range(3)
 
 _FORMAT = "--format=%H%x00%P%x00%an <%ae>%x00%B%x00%(trailers)"
 # Nobody's text may pass for one of the gate's trailers. Git sees no trailer below a line of scissors.
 _GATES_TRAILER = re.compile(rb"(?i)(?<![^\r\n])(?=tollgate-(?:change|build|gate)[ \t]*:)")
 _GATES_LINE = re.compile(rb"(?m)^Tollgate-(?:Change|Build|Gate): .*\n?")
 _SCISSORS = re.compile(rb"(?m)^(?=# -{24} >8 -{24}$)")
-# With its continuation lines. A block of trailers may hold some prose too.
+# This matches a trailer with its continuation lines. A block of trailers may hold some prose too.
 _TRAILER = re.compile(rb"(?m)^(?:[A-Za-z0-9-]+[ \t]*:|\(cherry picked from commit ).*(?:\n[ \t].*)*")
+
+
+async def landing_again(
+    mirror: Mirror, main: Main, commit: str, covers: Sequence[str], tree: str
+) -> list[str]:
+    """The squashes under `commit` of which git finds more in `tree` than on main, oldest first."""
+    shown = await mirror.ancestry.between([commit], [main.commit], limit=len(covers) + MOST_COMMITS)
+    if not (squashed := [each for each in shown if each not in covers]):
+        return []
+    found = []
+    for squash in await _squashes_of(mirror, main, squashed):
+        try:
+            before, after = [await _lacking(mirror, each, squash) for each in (main.tree, tree)]
+        except GitFailed:
+            # Git aborts on some tangles of renames, and a credit is not worth a landing that never ends.
+            continue
+        if any(after.get(path, _WHOLE) < state for path, state in before.items()):
+            found.append(squash)
+    return found
+
+
+async def _squashes_of(mirror: Mirror, main: Main, commits: Sequence[str]) -> list[str]:
+    """A commit may have been squashed inside a later one of its branch."""
+    since, sought = await mirror.squashes.since(commits[-1], main.history), set(commits)
+    # The others stand for merges and pushes from outside.
+    approved = [each for each in reversed(since) if not mirror.squashes.is_history(each)]
+    graph, found = await mirror.ancestry.between(approved, [main.commit]), []
+    for tip in approved:
+        brought = [tip]
+        for each in brought:
+            brought += graph.pop(each, ())
+        if not sought.isdisjoint(brought):
+            found.append(since[tip])
+            sought.difference_update(brought)
+    return found
+
+
+async def _lacking(mirror: Mirror, tree: str, squash: str) -> dict[bytes, int]:
+    """The files that picking `squash` onto `tree` would change."""
+    objects = mirror.objects
+    pair = f"{objects.write_speculative(tree, objects.parents_of(squash))} {squash}\n"
+    output = await mirror.git("merge-tree", "--stdin", "--name-only", "--no-messages", stdin=pair.encode())
+    _, picked, *conflicts = output.rstrip(b"\0").split(b"\0")
+    changed = differences(objects.read_tree, bytes.fromhex(tree), bytes.fromhex(picked.decode()))
+    missing = dict.fromkeys((each.path for each in changed if not each.is_directory), _MISSING)
+    return missing | dict.fromkeys(conflicts, _IN_CONFLICT)
 
 
 class _Original(NamedTuple):
@@ -78,7 +131,7 @@ def _message(own: Sequence[_Original], first: _Original, title: bytes, step: Lan
 
 
 async def _without_edits(mirror: Mirror, merges: Sequence[str]) -> set[str]:
-    """Those that git would make by itself. None, if git can't make them again."""
+    """Returns the merges that git would make by itself. None, if git can't make them again."""
     if not merges:
         return set()
     options = ("--stdin", "--no-walk", "--remerge-diff", "--name-only", "--format=%x00%H")

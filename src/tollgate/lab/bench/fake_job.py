@@ -27,7 +27,7 @@ from tollgate.lab.workloads.workload import (
     Workload,
     marker_path,
 )
-from tollgate.worker.runner import Assignment, LogSink, Runner, Verdict
+from tollgate.worker.runner import Assignment, JobResult, LogSink, Runner
 
 FETCH_SECONDS = 30
 # A directory by its entries' names. A leaf is the id of the change that this file stands for.
@@ -159,7 +159,7 @@ class FakeRunner(Runner):
         self._changes = self._oracle.markers.changes_in(tree)
         return str(tree.id)
 
-    async def run(self, log: LogSink) -> Verdict:
+    async def run(self, log: LogSink) -> JobResult:
         oracle, began = self._oracle, time.monotonic()
         fate = oracle.fate(self._changes, self.assignment)
         last_output = min(fate.seconds, fate.silent_from)
@@ -176,4 +176,4 @@ class FakeRunner(Runner):
             await asyncio.Event().wait()
         if not fate.passed and not fate.named:
             log(f"\nFAILED {fate.test or ''}\n".encode())
-        return Verdict(fate.passed, fate.test, fate.confirmed)
+        return JobResult(fate.passed, fate.test, fate.confirmed)

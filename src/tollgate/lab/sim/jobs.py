@@ -7,8 +7,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
+from tollgate.core.health.hangs import UNLEARNT, fixed_limit
 from tollgate.core.model import Outcome
-from tollgate.core.verdicts.hangs import UNLEARNT, fixed_limit
 from tollgate.lab.sim.workers import Job, Node, Run
 from tollgate.lab.sim.workload_origin import WorkloadOrigin
 from tollgate.lab.sim.world import World
@@ -17,7 +17,7 @@ from tollgate.lab.workloads.truth import Fate, Truth
 from tollgate.lab.workloads.workload import Fault, Workload
 from tollgate.protocol.connection import BEATS_PER_LEASE, silence_seconds
 from tollgate.protocol.messages import PREPARING_SECONDS
-from tollgate.worker.symptoms import Symptoms
+from tollgate.worker.watchdog import Symptoms
 
 Schedule = Callable[[float, Callable[[], object]], None]
 

@@ -17,10 +17,10 @@ from threadpoolctl import ThreadpoolController  # type: ignore[import-untyped]
 from tollgate.base.config import ChangeClass, Config, Job, Queue, Repo
 from tollgate.core import records as r
 from tollgate.core.gate import Gate
+from tollgate.core.health.main_watch import likely_fix, search_rest_seconds
 from tollgate.core.model import Membership
 from tollgate.core.policy import MakePolicy
 from tollgate.core.requests import LandingUnderWay
-from tollgate.core.verdicts.main_health import likely_fix, search_rest_seconds
 from tollgate.lab.sim.attempts import Breach
 from tollgate.lab.sim.door import CapReferee, Door
 from tollgate.lab.sim.front_referee import FrontReferee

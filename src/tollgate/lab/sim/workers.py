@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from tollgate.base.config import Job as JobConfig
 from tollgate.core.model import Focus, Outcome, Seat, ShardResult, Symptom
 from tollgate.core.outcomes import Failed, Lost, Passed, ShardOutcome, TimedOut
-from tollgate.protocol.messages import Greet, Held, Limit, Order, Report, Start
+from tollgate.protocol.messages import Greet, Held, Limit, Report, Start, WorkerCommand
 
 
 @dataclass(eq=False, slots=True)
@@ -135,7 +135,7 @@ class Workers:
         """Those with a running job."""
         return list(dict.fromkeys(job.run for job in self.jobs))
 
-    def obey(self, orders: Sequence[tuple[str, Order]]) -> None:
+    def obey(self, orders: Sequence[tuple[str, WorkerCommand]]) -> None:
         """`orders` are all that one call of the scheduler gave, so they hold every shard of a new offer."""
         offers: dict[int, dict[int, Seat]] = defaultdict(dict)
         for name, order in orders:

@@ -8,8 +8,8 @@ import msgspec
 
 from tollgate.base.config import Config
 from tollgate.base.errors import Conflict, Unavailable
-from tollgate.base.job_paths import JobMarks
 from tollgate.base.jobs_file import BadJobsFile, Found, parse_jobs_file
+from tollgate.base.paths import JobMarks
 from tollgate.core.appeals.returns import ONLY_ONCE, in_place_of, require_returnable, return_key
 from tollgate.core.apply import apply
 from tollgate.core.effects import (
@@ -24,7 +24,9 @@ from tollgate.core.effects import (
     Scope,
 )
 from tollgate.core.gate import Gate
+from tollgate.core.health.hangs import HangLimit
 from tollgate.core.model import (
+    NOTHING_OWED,
     Approval,
     Candidate,
     Change,
@@ -40,10 +42,8 @@ from tollgate.core.policy import MakePolicy
 from tollgate.core.quarantine.model import QuarantinedTest
 from tollgate.core.records import Record, encode_record, record_decoder
 from tollgate.core.requests import queued_as, same_approval
-from tollgate.core.scopes import Called
+from tollgate.core.selection.scopes import Called
 from tollgate.core.state import State
-from tollgate.core.verdicts.hangs import HangLimit
-from tollgate.core.verdicts.passes_owed import NOTHING_OWED
 from tollgate.lab.sim.attempts import promise
 from tollgate.lab.sim.origin import DECLINED, Fence, Origin
 from tollgate.lab.sim.quarantined import QuarantinedTests
@@ -54,7 +54,7 @@ from tollgate.policy.classic import Classic
 from tollgate.policy.fix_search import FixSearch
 from tollgate.policy.registry import POLICIES
 from tollgate.pool.scheduler import Scheduler
-from tollgate.protocol.messages import Order
+from tollgate.protocol.messages import WorkerCommand
 
 CELL = "cell"
 NO_TICKET = Ticket("", "", "", 0, "")
@@ -80,9 +80,9 @@ class Leader:
         # To be done once the next step's records are stored.
         self.replies: list[Callable[[], None]] = []
         self._workers, self._clock = workers, clock
-        self._orders: list[tuple[str, Order]] = []
+        self._orders: list[tuple[str, WorkerCommand]] = []
         self.scheduler = Scheduler(config, self.epoch, self, lambda _, *order: self._orders.append(order))
-        self.scheduler.reconciler.adopt([*gate.state.live(), *gate.state.sides.live_runs])
+        self.scheduler.reconciler.adopt([*gate.state.live(), *gate.state.side_builds.live_runs])
         # The builds that the scheduler was given and not yet told to release.
         self.unreleased = {build.id for build in gate.state.live() if build.attempt}
 
@@ -495,8 +495,8 @@ class World:
         return tried
 
     def merge_side_build(self, id: int) -> None:
-        origin, state, sides = self.origin, self.state, self.gate.sides
-        if not (side := state.sides.live.get(id)):
+        origin, state, sides = self.origin, self.state, self.gate.side_builds
+        if not (side := state.side_builds.live.get(id)):
             return
         tree = origin.commits[base := side.onto or state.main]
         if conflicts := origin.conflicts(origin.trees[tree], side.commit):
@@ -541,7 +541,7 @@ class World:
             self.gate.landed(self.now, fence.commits)
         else:
             self.gate.not_landed(self.now, leader.answer, refused=leader.answer == DECLINED)
-            self.gate.doubt_main()
+            self.gate.main_may_have_moved()
             leader.wants_main = True
         leader.answer = None
 

@@ -8,7 +8,7 @@ from tollgate.base.config import Config
 from tollgate.core.model import Build
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Idle, Memory
-from tollgate.core.state_view import StateView
+from tollgate.core.views import StateView
 from tollgate.policy.scouted.chain import SUSPECT_COPIES
 
 
@@ -22,7 +22,7 @@ class Accuser(Idle):
 
     def plan(self, planner: Planner) -> None:
         state, first, change = self._state, self._first, self._change
-        if change is not state.head or not (first.binds or first.symptoms):
+        if change is not state.head or not (first.has_failed_a_test or first.symptoms):
             return
         exact = planner.extend(state.root, change)
         tries, failed, wanted = state.chain_builds(exact), planner.failures(exact), 1

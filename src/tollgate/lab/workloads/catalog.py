@@ -173,6 +173,13 @@ RECIPES: dict[str, AnyRecipe] = {
         near_pairs=0.01,
         header={"workers": 8, "shards": 1, "run_minutes": 10, "components": 30, **_UNEVEN},
     ),
+    "four": Recipe(
+        "the same team with 4 workers and 8 approvals an hour",
+        ((8, 8),),
+        broken=0.05,
+        near_pairs=0.01,
+        header={"workers": 4, "shards": 1, "run_minutes": 10, "components": 30, **_UNEVEN},
+    ),
     "tiny": Recipe("8 workers, enough for two builds", ((24, 2),), header={"workers": 8, "components": 30}),
     "field": _FIELD,
     "field-opaque": replace(_FIELD, about="field, and jobs give only an exit status, at the end", blind=True),

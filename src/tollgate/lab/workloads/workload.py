@@ -1,4 +1,4 @@
-"""A workload: one run of traffic, as a header and events in JSON Lines. See docs/lab.md."""
+"""A workload: one run of traffic, as a header and events in JSON Lines. See docs/design/lab.md."""
 
 import gzip
 import zlib
@@ -9,9 +9,8 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, field
 
-from tollgate.base.errors import TollgateError
-from tollgate.base.validation import explain, form
-from tollgate.core.verdicts.hangs import FIXED_LIMIT_SECONDS
+from tollgate.base.errors import TollgateError, explain, form
+from tollgate.core.health.hangs import FIXED_LIMIT_SECONDS
 
 MINUTE, HOUR = 60, 3600
 AUTHORS = 2600

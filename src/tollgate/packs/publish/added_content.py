@@ -30,7 +30,7 @@ class AddedContent:
         self.unknown: set[str] = set()
         # Returns once the next leader would know of both.
         self.save: Callable[[], Awaitable[None]] | None = None
-        # Set where no worker lists them. It takes a base and a tree.
+        # The leader sets this where no worker lists them. It takes a base and a tree.
         self.list_needs: Callable[[str, str], Awaitable[set[Confirm]]] | None = None
 
     async def note(self, request: SourceRequest) -> SourceRequest:

@@ -15,7 +15,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 from yarl import URL
 
-from tollgate.base.redaction import redact
+from tollgate.base.errors import redact
 from tollgate.git.command import environment, git
 from tollgate.packs.faults import Unbuildable
 from tollgate.packs.publish.http import HttpSettings
@@ -34,7 +34,7 @@ _INVALID = "its address is not a valid URL"
 
 
 class Address(Struct, frozen=True):
-    # As git is given it. It may hold a password, so show `str(address)`.
+    # This is the text that git is given. It may hold a password, so show `str(address)`.
     text: str
     # None for a repository on this machine.
     url: URL | None
@@ -47,7 +47,10 @@ class Address(Struct, frozen=True):
 
     @property
     def repository(self) -> tuple[str, ...] | None:
-        """Its host and path, alike for git and LFS. None if a server might read the path another way."""
+        """The host and path, which are alike for git and LFS.
+
+        None if a server might read the path another way.
+        """
         return _repository(self.url) if self.url else None
 
     def is_same(self, other: "Address") -> bool:
@@ -55,7 +58,7 @@ class Address(Struct, frozen=True):
         return bool(self.repository and self.repository == other.repository) if self.url else self == other
 
     async def environment(self, git_dir: Path) -> dict[str, str]:
-        """For a git that knows this address as the remote `REMOTE`."""
+        """The environment for a git that knows this address as the remote `REMOTE`."""
         access = sign_in(self.text)
         settings = {**_SETTINGS, f"remote.{REMOTE}.url": access.url, **access.settings}
         variables = {**access.variables, "GIT_ALLOW_PROTOCOL": ":".join(SCHEMES) if self.url else "file"}
@@ -135,7 +138,7 @@ class Addresses:
         return self.at(text)
 
     def origin_for_pushing(self) -> Address:
-        """With the origin's own login, where `repository` prefers the operator's."""
+        """The origin's address with its own login, where `repository` prefers the operator's."""
         address = self.repository(())
         if address.url and address.url.scheme != "ssh":
             return Address(str(self._listed[-1]), self._listed[-1], trusted=True)
@@ -233,7 +236,7 @@ def _repository_at(text: str) -> Path:
 
 
 def _join(base: str, step: str) -> str:
-    """As git does it: each `../` drops the last part of the superproject's URL."""
+    """Joins two URLs as git does: each `../` drops the last part of the superproject's URL."""
     if not step.startswith(("./", "../")):
         return step
     base = base.rstrip("/")

@@ -32,7 +32,7 @@ from tollgate.runtime.tokens import Tokens
 
 REFUSAL_SECONDS = 60.0
 OUTAGE_SECONDS = 600.0
-# For one request, however steadily its answer trickles in.
+# These limit one request, however steadily its answer trickles in.
 STRANGERS_ANSWER_SECONDS, ANSWER_SECONDS = 600.0, 3600.0
 # A retry comes this soon. Of a longer time between two failed tries only a little counts, since the server
 # may have been well for the rest.
@@ -75,7 +75,7 @@ class NoObject(Refused):
         self.oid = oid
 
 
-class Need(NamedTuple):
+class NeededServer(NamedTuple):
     """A server that a clone would ask."""
 
     address: Address
@@ -107,12 +107,12 @@ class _Trouble:
 
 
 class Blame:
-    def __init__(self, tokens: Tokens, main_needs: Callable[[], Awaitable[Sequence[Need]]]) -> None:
+    def __init__(self, tokens: Tokens, main_needs: Callable[[], Awaitable[Sequence[NeededServer]]]) -> None:
         self._tokens = tokens
         self._main_needs = main_needs
-        # By address, service and missing object. The longest unseen is first.
+        # A trouble goes by address, service and missing object. The longest unseen is first.
         self._troubles: dict[tuple[str, Service, str], _Trouble] = {}
-        # Those of them that a download has met.
+        # These are the troubles that a download has met.
         self._undelivered: set[tuple[str, Service, str]] = set()
         # Until when each that took too long counts as doing so again, and the verdict.
         self._too_slow: dict[tuple[str, Service], tuple[float, str]] = {}
@@ -136,7 +136,7 @@ class Blame:
             self._troubles[key] = _Trouble(time.monotonic(), seconds, refused_seconds)
 
     @contextlib.asynccontextmanager
-    async def asking(self, need: Need, *, confirms: bool = False) -> AsyncIterator[None]:
+    async def asking(self, need: NeededServer, *, confirms: bool = False) -> AsyncIterator[None]:
         """Turns Down or Refused into Unbuildable, once it is the change's fault.
 
         A server that `confirms` its content may still fail to deliver it, so that ends no such trouble.
@@ -158,7 +158,7 @@ class Blame:
             self._troubles.pop(key, None)
 
     @contextlib.asynccontextmanager
-    async def _within_time(self, need: Need) -> AsyncIterator[None]:
+    async def _within_time(self, need: NeededServer) -> AsyncIterator[None]:
         key, began = (str(need.address), need.service), time.monotonic()
         self._too_slow = {each: found for each, found in self._too_slow.items() if found[0] > began}
         if key in self._too_slow:
@@ -187,7 +187,7 @@ class Blame:
             self._too_slow[key] = time.monotonic() + OUTAGE_SECONDS, verdict
             raise Unbuildable(verdict) from None
 
-    async def _is_overdue(self, need: Need, began: float) -> bool:
+    async def _is_overdue(self, need: NeededServer, began: float) -> bool:
         with contextlib.suppress(Unavailable):
             if need.address.url and not _is_among(
                 need.address, need.service, needs := await self._main_needs()
@@ -196,7 +196,7 @@ class Blame:
                 return is_strangers or time.monotonic() - began >= ANSWER_SECONDS
         return False
 
-    async def _repeat_verdict(self, need: Need) -> None:
+    async def _repeat_verdict(self, need: NeededServer) -> None:
         """A change fails only after several tries, and each would wait for a silent server to time out."""
         trouble = self._troubles.get((str(need.address), need.service, ""))
         if trouble and trouble.slow_verdict and time.monotonic() < trouble.seen_at + FORGOTTEN_AFTER_SECONDS:
@@ -256,7 +256,7 @@ class Blame:
     async def _is_the_changes(
         self, address: Address, service: Service, error: Down | Refused, trouble: _Trouble
     ) -> bool:
-        """For trouble that has lasted one of the two limits."""
+        """Whether a trouble that has lasted one of the two limits is the change's fault."""
         if isinstance(error, NoObject):
             return True
         on_host = _on_host(address, await self._main_needs())
@@ -274,7 +274,7 @@ class Blame:
         return False
 
 
-def _is_among(address: Address, service: Service, needs: Sequence[Need]) -> bool:
+def _is_among(address: Address, service: Service, needs: Sequence[NeededServer]) -> bool:
     same = (need.address for need in needs if need.service == service)
     return any(
         (each.repository or str(each)) == (address.repository or str(address))
@@ -298,7 +298,7 @@ def _explained(address: Address, error: Down | Refused) -> Down | Refused:
     )
 
 
-def _on_host(address: Address, needs: Sequence[Need]) -> list[Need]:
+def _on_host(address: Address, needs: Sequence[NeededServer]) -> list[NeededServer]:
     assert address.url
     return [need for need in needs if need.address.url and host_of(need.address.url) == host_of(address.url)]
 

@@ -90,7 +90,7 @@ class Clone:
         await self._ask(address, self.git_dir, "ls-remote", "--heads", REMOTE)
 
     async def tags(self, address: Address, commit: str, at: float) -> bytes:
-        """As they were at `at` or later, in the form of git's `packed-refs`."""
+        """Returns the tags as they were at `at` or later, in the form of git's `packed-refs`."""
         await self.require(address, commit)
         async with self._lock:
             if self._tags_fetched_at < at:

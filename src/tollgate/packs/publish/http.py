@@ -21,7 +21,7 @@ _HEADER = "tollgateheader"
 
 
 class HttpSettings:
-    """Those that apply to one URL, by their names in lower case, without `http.`."""
+    """The settings that apply to one URL, by their names in lower case, without `http.`."""
 
     def __init__(self, url: URL, values: Mapping[str, str]) -> None:
         self._url = url
@@ -48,7 +48,7 @@ class HttpSettings:
 
     @property
     def for_git(self) -> dict[str, str]:
-        """For a git that has no home folder to look in."""
+        """The settings for a git that has no home folder to look in."""
         return {f"http.{name}": self._path(name) or "" for name in self._values if name in _IMPERSONAL}
 
     @property

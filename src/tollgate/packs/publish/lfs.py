@@ -115,7 +115,7 @@ class LfsServer:
                 await self._links(session, pointers)
 
     async def held(self, pointers: Sequence[Pointer]) -> list[Pointer]:
-        """Those that the server offers."""
+        """Returns the pointers whose objects the server offers."""
         if not self.address.url:
             return [each for each in pointers if LfsStore(Path(self.address.text)).has(each)]
         found = []
@@ -195,7 +195,7 @@ class LfsServer:
         return NoObject(f"{self.address} has no LFS object {pointer.oid}", pointer.oid)
 
     def _check_status(self, status: int, pointer: Pointer | None = None) -> None:
-        """For an answer about one object, or else about the repository."""
+        """Raises for a bad answer about one object, or else about the repository."""
         if status in _ABSENT and pointer:
             raise self._absent(pointer)
         if status in (*_ABSENT, *_NO_SUCH_METHOD):

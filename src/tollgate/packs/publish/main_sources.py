@@ -24,7 +24,7 @@ class Declared(NamedTuple):
     submodules: list[tuple[str, str]]
 
 
-class Source(NamedTuple):
+class MainSource(NamedTuple):
     via: Via
     commit: str
     clone: Clone
@@ -40,7 +40,7 @@ class MainSources:
         self._open_clone = open_clone
         self._declared: dict[str, Declared] = {}
 
-    async def walk(self, *, submodules: bool = True) -> AsyncGenerator[Source]:
+    async def walk(self, *, submodules: bool = True) -> AsyncGenerator[MainSource]:
         """Outermost first. It ends by raising Unavailable if one was out of reach, as that may name more."""
         if not (main := self._mirror.ref(self._mirror.branch)):
             raise Unavailable("main has not been read from the origin yet")
@@ -53,7 +53,7 @@ class MainSources:
                     declared = await self._declared_in(clone, address, commit)
                     if submodules:
                         repositories += [((*via, url), commit) for url, commit in declared.submodules]
-                    yield Source(via, commit, clone, address, declared)
+                    yield MainSource(via, commit, clone, address, declared)
             except Unavailable as error:
                 trouble = trouble or error
         if trouble:

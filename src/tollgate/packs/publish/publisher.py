@@ -18,8 +18,7 @@ from tollgate.git.mirror.remote import Credentials
 from tollgate.packs.format import Added, Objects
 from tollgate.packs.publish.added_content import AddedContent
 from tollgate.packs.publish.clone import Clone
-from tollgate.packs.publish.packer import Packer
-from tollgate.packs.publish.parcels import Parcel, divide, is_light
+from tollgate.packs.publish.packer import Packer, Parcel, divide, is_light
 from tollgate.packs.publish.small_packs import SmallPacks
 from tollgate.packs.publish.supplier import Supplier
 from tollgate.packs.publish.tree_needs import TreeNeeds
@@ -57,7 +56,7 @@ class _Stream:
         self.newly_whole: list[bytes] = []
         # The length at which each tree or commit is complete.
         self.complete_at = {root: 0}
-        # For those that need any.
+        # Only the trees and commits that need a parcel are listed.
         self.parcels_of: dict[str, set[Parcel]] = {}
         self.parcels: dict[str, Parcel] = {}
         self.new_parcels = self.largest_pack = 0
@@ -87,7 +86,7 @@ class Publisher:
         self._folder = folder
         self._tokens = tokens
         self._epoch = epoch
-        # Oldest first. Only the last one grows.
+        # The oldest stream comes first. Only the last one grows.
         self._streams: list[_Stream] = []
         self._trees = ResponseCache(self._pack_tree)
         # By a tree and its bases, the tree to compare it with.
@@ -137,7 +136,10 @@ class Publisher:
         return replace(ticket, true_base=true_base[0]) if true_base else ticket
 
     def lone_ticket(self, main: Main, tree: str, base: str, name: str, planned_at: float) -> Ticket:
-        """For a try. Its tree is fetched by itself, so no stream takes it to the machines of other builds."""
+        """Returns the ticket of a try.
+
+        Its tree is fetched by itself, so no stream takes it to the machines of other builds.
+        """
         root = stream.root if (stream := self._growing_stream()) else main.tree
         ticket = Ticket(tree, root, name, 1, base, self._mirror.repo.branch, planned_at, self._checkout)
         return replace(ticket, kind="try", is_alone=True)
@@ -241,7 +243,8 @@ class Publisher:
             )
             objects |= files | {oid: path for oid, path in added.trees.items() if oid not in stream.sent}
             for parcel in parcels:
-                stream.new_parcels += parcel.name not in known
+                if parcel.name not in known:
+                    stream.new_parcels += 1
                 known[parcel.name] = stream.parcels[parcel.name] = parcel
             if parcels := parcels.union(stream.parcels_of.get(other, ())):
                 stream.parcels_of[tree] = parcels

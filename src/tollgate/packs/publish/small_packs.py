@@ -47,7 +47,7 @@ class SmallPacks:
         return results, sum(self._reader.sizes(list(files)))
 
     async def frame(self, objects: Objects) -> bytes | None:
-        """Of some that `added` has just named, and commits. None if the trees are large."""
+        """Packs some objects that `added` has just named, and commits. None if the trees are large."""
         paths = {unhexlify(id): path for id, path in objects.items()}
         if not (found := self._reader.read_all(list(paths), MOST_BYTES)):
             return None

@@ -19,10 +19,10 @@ from tollgate.packs.declarations import batches
 from tollgate.packs.disk import LfsReceipts, LfsStore, folder_for, tidy
 from tollgate.packs.faults import Unbuildable
 from tollgate.packs.publish.addresses import Address, Addresses
-from tollgate.packs.publish.blame import Blame, Need
+from tollgate.packs.publish.blame import Blame, NeededServer
 from tollgate.packs.publish.clone import Clone
 from tollgate.packs.publish.lfs import LfsServer
-from tollgate.packs.publish.main_sources import MainSources, Source
+from tollgate.packs.publish.main_sources import MainSource, MainSources
 from tollgate.packs.requests import (
     AnyQuestion,
     Confirm,
@@ -66,12 +66,12 @@ class Supplier:
         self._tokens = tokens
         self._checkout = checkout
         self._clones: dict[Path, Clone] = {}
-        # For each store, or for each object where only receipts are kept.
+        # There is a lock for each store, or for each object where only receipts are kept.
         self._locks = WeakValueDictionary[tuple[Path, Pointer | None], asyncio.Lock]()
         self._tag_lists: dict[str, bytes] = {}
         self._main = MainSources(mirror, self._clone_of_mains)
         self.blame = Blame(tokens, self._main_needs)
-        # Set where no worker's checkout would show that an LFS object is damaged.
+        # This is set where no worker's checkout would show that an LFS object is damaged.
         self.verifies_lfs = False
 
     async def answer(self, request: SourceRequest, fresh: bool) -> PackStream:
@@ -159,7 +159,7 @@ class Supplier:
             if self.verifies_lfs:
                 await self._download(question, LfsReceipts, fresh=False)
 
-    async def _main_needs(self) -> list[Need]:
+    async def _main_needs(self) -> list[NeededServer]:
         """Raises Unavailable if one of main's submodules is out of reach, since it may name any host."""
         needs, addresses = [], await self._addresses()
         async for via, commit, clone, address, declared in self._main.walk(
@@ -188,7 +188,7 @@ class Supplier:
         return clone
 
     async def unaffected(self, old: Via, new: Via, url: str | None, named: set[Content]) -> set[Content]:
-        """Of what a repository names at `url`: what stays put when it moves, or was missing before too."""
+        """Returns what stays put at `url` when its repository moves, or was missing before too."""
 
         def place(via: Via) -> str:
             is_commit = any(isinstance(each, str) for each in named)
@@ -203,7 +203,7 @@ class Supplier:
         return await self._missing(old, url, await self._missing(new, url, named))
 
     async def _missing(self, via: Via, url: str | None, named: set[Content]) -> set[Content]:
-        """By its server's own word. One that is down or refuses may have it all."""
+        """Returns what is missing by its server's own word. One that is down or refuses may have it all."""
         missing = set[Content]()
         with contextlib.suppress(Unavailable, Unbuildable):
             for pointers in batches(each for each in named if isinstance(each, Pointer)):
@@ -269,7 +269,7 @@ def _resolve(addresses: Addresses, via: Via, url: str | None) -> Address:
     return addresses.at(url) if url else addresses.repository(via)
 
 
-def _named_in(source: Source, addresses: Addresses, *, with_lfs: bool) -> Iterator[Address]:
+def _named_in(source: MainSource, addresses: Addresses, *, with_lfs: bool) -> Iterator[Address]:
     """Itself, its LFS server and its submodules."""
     submodules = [((*source.via, url), None) for url, _ in source.declared.submodules]
     lfs = [(source.via, source.declared.lfs_url)] if with_lfs else []
@@ -278,12 +278,12 @@ def _named_in(source: Source, addresses: Addresses, *, with_lfs: bool) -> Iterat
             yield _resolve(addresses, via, url)
 
 
-def _git_need(clone: Clone, address: Address) -> Need:
-    return Need(address, "git", partial(clone.probe, address))
+def _git_need(clone: Clone, address: Address) -> NeededServer:
+    return NeededServer(address, "git", partial(clone.probe, address))
 
 
-def _lfs_need(server: LfsServer) -> Need:
-    return Need(server.address, "lfs", server.probe)
+def _lfs_need(server: LfsServer) -> NeededServer:
+    return NeededServer(server.address, "lfs", server.probe)
 
 
 async def _has_lfs_files(git_dir: Path, commit: str) -> bool:

@@ -13,8 +13,8 @@ from tollgate.base.config import Checkout
 from tollgate.base.gates import repository_of
 from tollgate.git.command import GitFailed, Run, environment, git
 from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.reader import object_id
-from tollgate.packs import lfs_paths
+from tollgate.git.trees import EMPTY_TREE
+from tollgate.packs import declarations
 from tollgate.packs.declarations import (
     LIST_CONFIG,
     MOST_NESTING,
@@ -33,11 +33,10 @@ from tollgate.packs.publish.supplier import Content, Supplier
 from tollgate.packs.requests import Confirm, ConfirmCommit, ConfirmLfs, Pointer, Via
 
 TREES_AT_ONCE, PATHS_AT_ONCE, BLOBS_AT_ONCE = 4, 200, 5000
-_NOTHING = object_id(b"tree", b"").hex()
 _SUBMODULE = "160000"
 # An edit of one of these can change what any other file needs.
 _SETTINGS = (".gitattributes", ".lfsconfig", ".gitmodules")
-# With the URL of its server, if the tree gives one.
+# Content comes with the URL of its server, if the tree gives one.
 _Named = tuple[str | None, Content]
 
 
@@ -100,7 +99,7 @@ class TreeNeeds:
         """Those that a repository which has moved named before, and that the move has no bearing on."""
         kept, found = set[_Named](), set[_Named]()
         with self._opened(old) as run, contextlib.suppress(Unbuildable):
-            kept = added & await self._named_by(run, old.id, await _written(run, _NOTHING, old.id))
+            kept = added & await self._named_by(run, old.id, await _written(run, EMPTY_TREE, old.id))
         for url in {url for url, _ in kept}:
             named = {each for at, each in kept if at == url}
             found.update(
@@ -111,16 +110,16 @@ class TreeNeeds:
     async def _named_anew(self, run: Run, base: str, tree: str) -> set[_Named]:
         files, had = await _written(run, base, tree), set[_Named]()
         if any(PurePosixPath(path).name in _SETTINGS for path in files):
-            files = await _written(run, _NOTHING, tree)
+            files = await _written(run, EMPTY_TREE, tree)
             # The change may be the one that mends such a file.
             with contextlib.suppress(Unbuildable):
-                had = await self._named_by(run, base, await _written(run, _NOTHING, base))
+                had = await self._named_by(run, base, await _written(run, EMPTY_TREE, base))
         return await self._named_by(run, tree, files) - had
 
     async def _added(self, new: _Version, earlier: list[_Version]) -> set[Confirm]:
         via, needs = new.via, set[Confirm]()
         with self._opened(new) as run:
-            bases = [old.id for old in earlier if old.via == via] or [_NOTHING]
+            bases = [old.id for old in earlier if old.via == via] or [EMPTY_TREE]
             added = set.intersection(*[await self._named_anew(run, base, new.id) for base in bases])
         for old in earlier:
             if added and old.via != via:
@@ -147,7 +146,7 @@ class TreeNeeds:
             }
             await _index(run, {path: files[path] for path in pointers} | await _listed(run, tree, rules))
             config = await _config(run, tree, ".lfsconfig")
-            wanted = await lfs_paths.wanted(run, pointers, config)
+            wanted = await declarations.files_to_fill(run, pointers, config)
             named.update((lfs_url(config), each.stored) for each in wanted.values())
         return named
 
@@ -184,18 +183,20 @@ async def _submodules(version: _Version) -> list[ConfirmCommit]:
 
 async def _written(run: Run, base: str, tree: str) -> dict[str, _File]:
     """A deleted file has the mode 000000."""
-    fields = lfs_paths.split(await run("diff-tree", "-r", "-z", "--ignore-submodules=none", base, tree))
+    fields = declarations.nul_split(
+        await run("diff-tree", "-r", "-z", "--ignore-submodules=none", base, tree)
+    )
     return {path: _File(*row.split()[1:4:2]) for row, path in zip(fields[::2], fields[1::2], strict=True)}
 
 
 async def _listed(run: Run, tree: str, paths: Iterable[str]) -> dict[str, _File]:
-    """Those that are plain files."""
+    """Returns those of the paths that are plain files."""
     found, wanted = {}, sorted(paths)
     for first in range(0, len(wanted), PATHS_AT_ONCE):
         listing = await run(
             "--literal-pathspecs", "ls-tree", "-z", tree, "--", *wanted[first : first + PATHS_AT_ONCE]
         )
-        rows = (row.partition("\t") for row in lfs_paths.split(listing) if row.startswith("100"))
+        rows = (row.partition("\t") for row in declarations.nul_split(listing) if row.startswith("100"))
         found.update({path: _File(*facts.split()[::2]) for facts, _, path in rows})
     return found
 
@@ -203,7 +204,7 @@ async def _listed(run: Run, tree: str, paths: Iterable[str]) -> dict[str, _File]
 async def _index(run: Run, files: Mapping[str, _File]) -> None:
     await run("read-tree", "--empty")
     rows = (f"{file.mode} {file.id}\t{path}" for path, file in files.items())
-    await run("update-index", "-z", "--index-info", stdin=lfs_paths.joined(rows))
+    await run("update-index", "-z", "--index-info", stdin=declarations.nul_joined(rows))
 
 
 async def _config(run: Run, tree: str, name: str) -> dict[str, str]:

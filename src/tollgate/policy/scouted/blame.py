@@ -23,7 +23,7 @@ from tollgate.policy.scouted.weighing import Finding, Weighing
 GIVEN_UP_BELOW = 0.02
 # A change with one defect is so many times likelier than others to have a second.
 SECOND_DEFECT = 15
-# In runs: how often a hunt is weighed again without a new failure, before it is over and after.
+# A hunt with no new failure is weighed again after so many runs, before it is over and after.
 REVIEW = (0.04, 0.15)
 # One break may fail many tests, so only so many of a build's failures are hunted at a time.
 HUNTS_PER_BUILD = 3
@@ -32,10 +32,10 @@ NEW_HUNTS = 4
 # Culprits within so many places of each other are neighbours.
 CROWD = 25
 # So many failures of one defect show how the job moves its tests.
-LESSON = 3
+FAILURES_TO_LEARN_FROM = 3
 # A joint hunt has begun by this share of the time that it takes to find its culprit.
 SHOWN_BY = 0.8
-# Beside reading one build.
+# Work is counted in units of reading one build.
 WORK_OF_WEIGHING = 500
 
 
@@ -48,17 +48,17 @@ class Hunt:
     is_over: bool = False
     # It is for all the tests of one defect. See `defects`.
     is_joint: bool = False
-    # Each with its change, and whether it is built where that stands.
+    # Each probe is kept with its change, and with whether it is built where that stands.
     probes: list[tuple[Build, Entry, bool]] = field(default_factory=list)
     # Its latest short runs, and whether the test has failed in none.
     wave: list[Build] = field(default_factory=list)
     needs_whole_runs: bool = False
     has_taught_sign: bool = False
-    has_taught_manner: bool = False
+    has_taught_test_order: bool = False
 
     @property
     def failures(self) -> list[Failure]:
-        """Those that it takes for its own, oldest first."""
+        """Returns the failures that it takes for its own, oldest first."""
         explains, half = self.finding.explains, self.finding.real / 2
         own = (each for each in explains if explains[each] >= half)
         return sorted({self.anchor, *own}, key=lambda each: (each.build.id, each.shard))
@@ -68,9 +68,9 @@ class Blame:
     def __init__(self, evidence: Evidence, line: Line, traits: Traits, tuning: Tuning) -> None:
         self._evidence, self._line, self._traits, self._tuning = evidence, line, traits, tuning
         self.hunts: dict[Failure, Hunt] = {}
-        # By column: the hunts that may end there.
+        # Each column has the hunts whose culprit it may be.
         self._against: dict[int, dict[Hunt, None]] = {}
-        # By sign: the columns of its likely culprits, in order.
+        # Each sign has the columns of its likely culprits, in order.
         self.found: dict[str, list[int]] = {}
         # The failures that may need a hunt.
         self.news: list[Failure] = []
@@ -85,7 +85,7 @@ class Blame:
         return sorted(hunts, key=lambda each: -round(each.finding.chances[entry.column], 2))
 
     def chance(self, entry: Entry) -> float:
-        """That it fails where it stands. Hunts for other signs lean on each other, and don't add up."""
+        """Returns the chance that it fails where it stands. Hunts of different signs are not independent."""
         if (column := entry.column) not in self._against:
             return 0.0
         clear: dict[str, float] = {}
@@ -166,7 +166,7 @@ class Blame:
     def _due(self, job: Job, now: float) -> Iterator[Hunt]:
         """The hunts to weigh again. It ends those that the queue has passed."""
         evidence = self._evidence
-        # By sign: the changes in the builds that have newly shown it.
+        # For each sign, this gathers the changes in the builds that have newly shown it.
         touched: dict[str, int] = {}
         for failure in filter(lambda each: each.stands, self.news):
             touched[failure.sign] = touched.get(failure.sign, 0) | evidence.bits(failure.row)
@@ -241,7 +241,7 @@ class Blame:
     def _learn(self, hunt: Hunt) -> None:
         traits, finding = self._traits, hunt.finding
         is_located = max(finding.culprits.values(), default=0) >= 0.9
-        self._learn_manner(hunt, is_located=is_located)
+        self._learn_test_order(hunt, is_located=is_located)
         if is_located and not hunt.has_taught_sign:
             hunt.has_taught_sign = True
             count(traits.broken_signs, hunt.anchor.sign)
@@ -261,21 +261,21 @@ class Blame:
             shows = round(min(seconds, shown_after), 2), min(1.0, stops + finding.pattern.stops)
             remember_by(traits.shows, culprit.change.id, shows)
 
-    def _learn_manner(self, hunt: Hunt, *, is_located: bool) -> None:
+    def _learn_test_order(self, hunt: Hunt, *, is_located: bool) -> None:
         traits, finding = self._traits, hunt.finding
-        if hunt.has_taught_manner or finding.pattern.is_broad or hunt.anchor.sign == HUNG:
+        if hunt.has_taught_test_order or finding.pattern.is_broad or hunt.anchor.sign == HUNG:
             return
         # Chain builds are cancelled at the first failures, so only scouts show the late ones.
         own = [each for each, chance in finding.fires.items() if chance > 0.9 and each.build.kind == "scout"]
         # Without a name, a change's other defects may show first.
         own = [each for each in own if (each.sign or each.build.state == "failed") and not each.build.focus]
-        if len({each.row for each in own}) < LESSON:
+        if len({each.row for each in own}) < FAILURES_TO_LEARN_FROM:
             return
         spread = statistics.stdev(math.log(each.seconds) for each in own)
         is_done = is_located and not any(each.live for each, _, _ in hunt.probes)
         # The first failures are close together in any order, so only a wide spread tells early.
-        if is_done or (spread > SHUFFLED_FROM and len(own) > LESSON):
-            hunt.has_taught_manner = True
+        if is_done or (spread > SHUFFLED_FROM and len(own) > FAILURES_TO_LEARN_FROM):
+            hunt.has_taught_test_order = True
             remember(traits.spreads, round(spread, 3))
             seats = {(each.build.candidate, each.shard) for each in own if not each.build.only}
             if len(trees := {tree for tree, _ in seats}) > 1:

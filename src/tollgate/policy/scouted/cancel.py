@@ -50,7 +50,8 @@ def cut(round: Round, condemned: dict[int, float]) -> Generator[int, None, list[
                 and entry.chance < below
                 and entry.change is not state.head
                 and not any(
-                    (each.binds or each.silent_index) and not each.excused for each in state.builds_of(own)
+                    (each.has_failed_a_test or each.silent_index) and not each.excused
+                    for each in state.builds_of(own)
                 )
             ):
                 planner.cancel(build, f"change {build.subject} is no longer expected to fail")

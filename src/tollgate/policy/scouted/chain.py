@@ -19,7 +19,7 @@ CONTROL_COPIES, SUSPECT_COPIES = 3, 2
 PROVED_FROM = 0.9
 # Each failure calls for two more passes, so without a bound a broken tree's builds would keep doubling.
 MOST_OWED_AT_ONCE = 24
-# Beside reading one build.
+# Work is counted in units of reading one build.
 WORK_OF_A_SUSPECT = 150
 CARRIES = "Its pass will also carry the changes just ahead"
 
@@ -46,7 +46,9 @@ class Chain:
 
     def _is_ready(self, entry: Entry) -> bool:
         tuning = self._tuning
-        early, late = tuning.wary_at if self._round.is_wary else (tuning.build_at[0], tuning.build_late_at)
+        early, late = (
+            tuning.settles_late_at if self._round.settles_late else (tuning.build_at[0], tuning.build_late_at)
+        )
         return entry.likely >= early or (
             entry.likely >= late and entry.change.approved_at < self._planner.now - self._job.run
         )
@@ -152,7 +154,7 @@ class Chain:
         return lacking
 
     def _passes_to_come(self, behind: Entry, enough: int) -> int:
-        """Those of this change and later ones, from builds that run now or that this round will start."""
+        """Counts the passes expected of this change and later ones, from live builds and this round's."""
         planner, count, unbuilt = self._planner, 0, 0
         has_own_builds = not self._round.is_thin and planner.room > 3 * self.reserve
         for entry in self._line.queued(behind.column, self._ready[-1].column + 1):
@@ -169,7 +171,7 @@ class Chain:
         planner, carried = self._planner, self._carried
         # A pause may begin at any time, and an ordinary change's pass then lands nothing.
         is_last_urgent = entry.change.urgent and not (behind and behind.change.urgent)
-        is_barred = behind and behind.out
+        is_barred = behind and (behind.out or entry.change.has_lost_base > behind.change.has_lost_base)
         # An edit of the jobs lands only on a pass of its own, which has run both sets of them.
         if planner.max_carry == 1 or is_last_urgent or is_barred or candidate.replaces:
             return self._copies(entry), "Nothing can carry it"
@@ -197,7 +199,7 @@ class Chain:
             copies = self._copies(entry) if entry.likely * entry.chance >= 0.5 else 1
             if planner.is_large:
                 copies = min(copies, CONTROL_COPIES)
-            is_likely = entry.chance > PROVED_FROM or not self._round.is_wary
+            is_likely = entry.chance > PROVED_FROM or not self._round.settles_late
             planner.suspect(candidate, self._priority(entry), copies + late, is_likely=is_likely)
             # Its proof begins at its first failure, so that must not straggle. The core starts the rest.
             has_failed = any(each.reason and not each.excused for each in state.chain_builds(candidate))

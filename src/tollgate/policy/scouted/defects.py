@@ -32,7 +32,7 @@ NEW_FROM, KEPT_FROM, ALONE_FROM = 2.0, 1.3, 0.05
 MOST_NEW = 6
 # A pair's culprit that is this likely is tried with each partner, since that may have left the line.
 PARTNERED_FROM = 0.2
-# Beside reading one build.
+# Work is counted in units of reading one build.
 WORK_OF_CLUES, WORK_OF_A_DEFECT = 2000, 100
 
 

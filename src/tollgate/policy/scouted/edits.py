@@ -1,8 +1,8 @@
 """An edit of the jobs may fail only those from before it. No other build runs them, so blame clears it."""
 
 from tollgate.core.model import Candidate
-from tollgate.core.state_view import StateView
-from tollgate.policy.scouted.looks import PRIORITY
+from tollgate.core.views import StateView
+from tollgate.policy.scouted.batches import PRIORITY
 from tollgate.policy.scouted.round import Round
 
 # After one failure, the builds on top of it are still worth keeping.
@@ -11,14 +11,16 @@ WHY = "It edits the jobs, so this takes an early look at it with main's"
 
 
 def chance_by_old_jobs(state: StateView, edit: Candidate) -> float:
-    """That it fails those. Where its own jobs have failed too, a change ahead may be the cause."""
+    """Returns the chance that it fails those. If its own jobs failed too, a change ahead may be why."""
     old, troubled = [], set[int]()
     for build in () if edit.is_waived else state.builds_of(state.changes[edit.change or 0]):
         if build.job == edit.replaces:
             old.append(build)
-        elif build.binds and not _has_sound_prefix(state, state.candidates[build.candidate]):
+        elif build.has_failed_a_test and not _has_sound_prefix(state, state.candidates[build.candidate]):
             troubled.add(build.candidate)
-    failed = [each for each in old if each.binds and not each.excused and each.candidate not in troubled]
+    failed = [
+        each for each in old if each.has_failed_a_test and not each.excused and each.candidate not in troubled
+    ]
     if not failed or any(each.state == "passed" and each.id > failed[0].id for each in old):
         return 0.0
     return 1.0 if failed[1:] else AFTER_ONE_FAILURE
@@ -29,8 +31,8 @@ def _has_sound_prefix(state: StateView, candidate: Candidate) -> bool:
     return bool(ahead and (ahead is state.root or ahead.landed or state.passed(ahead)))
 
 
-def look_at_edits(round: Round, edits: set[int]) -> None:
-    """Each gets one look, on main alone, unless a chain build has come first. It then leaves `edits`."""
+def scout_edits(round: Round, edits: set[int]) -> None:
+    """Each gets one scout, on main alone, unless a chain build has come first. It then leaves `edits`."""
     planner, state = round.planner, round.planner.state
     for id in sorted(edits):
         change = state.changes.get(id)

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tollgate.core.model import HUNG, MAX_SYMPTOMS, Build, Candidate
-from tollgate.core.state_view import StateView
+from tollgate.core.views import StateView
 from tollgate.policy.scouted.job import ABORTED, MANY, UNNAMED, Job, is_a_test
 from tollgate.policy.scouted.line import Entry, Line
 
@@ -37,7 +37,7 @@ COLUMNS_PER_SHIFT = 256
 MILESTONE, MOST_TREES = 16, 20_000
 FREE = -1
 SHORT_SUM = 8
-# In bytes.
+# These sizes are in bytes.
 WORD, COPIED_AT_ONCE, COPIED_PER_WORK = 8, 2**20, 2**11
 _BITS = (1 << np.arange(8, dtype=np.uint8))[:, None]
 
@@ -56,7 +56,7 @@ class Failure:
     # Over all hunts: the sum of what they explain of it, and the product of what they don't foresee.
     explained: float = 0.0
     unforeseen: float = 1.0
-    # False once it is forgotten, or its shard has passed after all.
+    # A failure no longer stands once it is forgotten, or once its shard has passed after all.
     stands: bool = True
 
     @property
@@ -73,20 +73,20 @@ class Evidence:
         self._free: list[int] = []
         self.failures: dict[int, list[Failure]] = {}
         self.by_sign: dict[str, dict[Failure, None]] = {}
-        # By test: the rows of the short runs that it has passed.
+        # Each test has the rows of the short runs that it has passed.
         self._confirmed: dict[str, set[int]] = {}
-        # By row: its last column, and the head's when it began.
+        # Each row has its build's last column, and the column of the head when that began.
         self.tops, self.heads = np.zeros(0, np.intp), np.zeros(0, np.intp)
         self.began = np.zeros(0)
         # It was built where its changes stand, and not on main alone.
         self.placed = np.zeros(0, np.bool_)
         # It passed, but on too narrow a diff to excuse a failure of its changes.
-        self.hollow = np.zeros(0, np.bool_)
-        # By shard, the seconds that it ran: NaN while it runs, and infinite if it ran every test.
+        self.narrow_passes = np.zeros(0, np.bool_)
+        # Each shard ran for so many seconds: NaN while it runs, and infinite if it ran every test.
         self.reach = np.zeros((0, shards))
         # One bit for each column from `first` on, here and in the numbers below.
         self._holds = np.zeros((0, WORD), np.uint8)
-        # The same bytes, transposed: a hunt reads a few columns of thousands of rows.
+        # This holds the same bytes transposed, since a hunt reads a few columns of thousands of rows.
         self._held_by = self._holds.T.copy()
         self.first = 0
         merged = (each.column for each in line.columns.values() if each.change.state == "merged")
@@ -142,10 +142,10 @@ class Evidence:
         return self._flags(self.bits(row), columns)
 
     def is_telling(self, row: int) -> bool:
-        return bool(self.began[row] < math.inf and not self.hollow[row])
+        return bool(self.began[row] < math.inf and not self.narrow_passes[row])
 
     def telling_rows(self) -> Indexes:
-        return np.flatnonzero((self.tops != FREE) & (self.began < math.inf) & ~self.hollow)
+        return np.flatnonzero((self.tops != FREE) & (self.began < math.inf) & ~self.narrow_passes)
 
     def columns_since(self, rows: Indexes) -> Indexes:
         """All from the first that was queued when one of these builds began."""
@@ -154,14 +154,14 @@ class Evidence:
         return np.arange(max(min(int(self.heads[rows].min()), last), self.first), last + 1)
 
     def has_landed(self, columns: Indexes) -> Flags:
-        """For columns without a gap."""
+        """The columns must have no gap."""
         return self._flags(self._landed, range(columns[0], columns[-1] + 1))
 
     def relatives(self, columns: Indexes) -> list[dict[int, float]]:
         return [self._line.columns[column].relatives for column in columns.tolist()]
 
     def lands(self) -> Flags:
-        """By column, from `first`: whether it has landed, or is expected to."""
+        """Tells, for each column from `first`, whether its change has landed or is expected to."""
         line = self._line
         expected = np.array([line.columns[column].lands for column in range(line.head, line.end)], np.bool_)
         return np.concatenate([self._flags(self._landed, range(self.first, line.head)), expected])
@@ -176,7 +176,7 @@ class Evidence:
         return np.packbits(wanted, bitorder="little")
 
     def held_by(self, columns: Indexes, rows: Indexes) -> Flags:
-        """By column and row. The columns must be in order."""
+        """Tells, for each column and row, whether the build holds the change. Columns must be in order."""
         places = columns - self.first
         bytes_ = places >> 3
         if bytes_[-1] >= len(self._held_by):
@@ -195,7 +195,7 @@ class Evidence:
         return packed
 
     def weight_with(self, columns: range, rows: Indexes, weights: Floats) -> Floats:
-        """By column: the sum over the rows that hold it. Most rows are alike there, and are read once."""
+        """Sums, for each column, the weights of the rows that hold it. Equal rows are read once."""
         low, skipped = divmod(columns.start - self.first, 8)
         packed = self._holds[rows, low : low + (skipped + len(columns)) // 8 + 1]
         kinds: dict[bytes, int] = {}
@@ -225,7 +225,7 @@ class Evidence:
         """Returns the failures that are new."""
         state, candidate = self._state, self._state.candidates.get(build.candidate)
         # A pass on too new a base may have skipped the test that failed.
-        is_hollow = (build.kind, build.state) == ("chain", "passed") and bool(
+        is_narrow_pass = (build.kind, build.state) == ("chain", "passed") and bool(
             candidate and not state.can_land(build, candidate)
         )
         if build.id not in self.rows and not (candidate and self._add(build, candidate, placed)):
@@ -251,13 +251,13 @@ class Evidence:
         if is_brief:
             self._drop(row)
             return []
-        self.hollow[row] = is_hollow
+        self.narrow_passes[row] = is_narrow_pass
         self.reach[row], self.began[row] = reach, math.inf if build.began_at is None else build.began_at
         return self._replace_failures(row, failures) if failures or row in self.failures else []
 
     def _read_short(self, build: Build, row: int, tests: tuple[str, ...]) -> list[Failure]:
         """It speaks only of the tests that it was asked for."""
-        self.hollow[row], self.reach[row] = False, 0
+        self.narrow_passes[row], self.reach[row] = False, 0
         self.began[row] = math.inf if build.began_at is None else build.began_at
         for test in filter(build.confirms, tests):
             self._confirmed.setdefault(test, set()).add(row)
@@ -287,12 +287,12 @@ class Evidence:
         return True
 
     def make_room(self, builds: int) -> Iterator[int]:
-        """For so many more, and for every column. Yields the work done: the arrays may have tens of MB."""
+        """Makes room for so many more rows. It yields the work done, since the arrays may have tens of MB."""
         size, width = self._holds.shape
         more = size // 4 + builds + 64 if builds > len(self._free) else 0
         needed = (self._line.end - self.first) // 8 + 1
         wider = needed + needed // 4 if needed > width else width
-        # In whole words, for `covers`.
+        # `covers` reads whole words.
         wider += -wider % WORD
         if not more and wider == width:
             return
@@ -307,7 +307,10 @@ class Evidence:
         self._free += reversed(range(size, size + more))
         self.tops = np.pad(self.tops, (0, more), constant_values=FREE)
         self.heads, self.began = np.pad(self.heads, (0, more)), np.pad(self.began, (0, more))
-        self.placed, self.hollow = np.pad(self.placed, (0, more)), np.pad(self.hollow, (0, more))
+        self.placed, self.narrow_passes = (
+            np.pad(self.placed, (0, more)),
+            np.pad(self.narrow_passes, (0, more)),
+        )
         self.reach = np.pad(self.reach, ((0, more), (0, 0)))
 
     def _replace_failures(self, row: int, failures: list[Failure]) -> list[Failure]:
@@ -343,8 +346,8 @@ class Evidence:
 
     def sound(self, columns: range) -> Iterator[tuple[Build, list[Failure]]]:
         """The builds that end in these columns and whose changes have all landed, with their flakes."""
-        rows = np.flatnonzero((self.tops >= columns.start) & (self.tops < columns.stop) & ~self.hollow)
-        # In the queue's order, so that a new policy learns from them as the last one did.
+        rows = np.flatnonzero((self.tops >= columns.start) & (self.tops < columns.stop) & ~self.narrow_passes)
+        # They come in the queue's order, so that a new policy learns from them as the last one did.
         for row in rows[self.tops[rows].argsort(kind="stable")].tolist():
             if not self.bits(row) & ~self._landed:
                 yield self._builds[row], self.failures.get(row, [])
@@ -399,7 +402,7 @@ def _is_rare(failure: Failure, job: Job) -> bool:
 
 
 def _signs(build: Build) -> Iterator[tuple[float, int, str]]:
-    """Each with its seconds and its shard. A shard that passed has tolerated whatever it reported."""
+    """Yields each with its seconds and its shard. A shard that passed has tolerated what it reported."""
     outcomes = {result.shard: result.outcome for result in build.results}
     for symptom in build.symptoms:
         if outcomes.get(symptom.shard) != "passed":

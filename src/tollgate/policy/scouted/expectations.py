@@ -63,7 +63,7 @@ def expect(round: Round) -> Generator[int, None, int]:
             hidden += job.unseen[tested] + chance
             masks += job.masks[tested] + (chance and round.blame.masks(entry.column))
         outlook = outlook.past(round, entry, fails=entry.suspect)
-        if masks <= 2 * round.survey_masks:
+        if masks <= 2 * round.placed_batch_masks:
             laid_to = entry.column
         yield 1
     return laid_to + LAID_AHEAD

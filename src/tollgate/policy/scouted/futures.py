@@ -16,9 +16,9 @@ WHY = "A change ahead is in doubt, and this build is for another outcome"
 COPIES = 2
 # One named failure that no other build shares is left to probes, unless it is this unlikely to be a flake.
 LONE_FROM = 0.75
-# In runs: how long a suspect is left alone once its build has been cancelled.
+# A suspect whose build was cancelled is left alone for so many runs.
 RESTS = 0.2
-# Beside reading one build.
+# Work is counted in units of reading one build.
 WORK_OF_A_SUSPECT = 150
 
 
@@ -57,7 +57,7 @@ def _forks(round: Round) -> set[Entry]:
     tuning, run, now = round.tuning, round.job.run, round.planner.now
     forks = set()
     for hunt in round.lasting_hunts:
-        if hunt.finding.real < LONE_FROM and len(hunt.failures) == 1 and not round.job.is_blind:
+        if hunt.finding.real < LONE_FROM and len(hunt.failures) == 1 and not round.job.names_no_tests:
             continue
         answered_at = now + hunt.finding.pattern.seconds * (round.job.shuffled < 0.5)
         for entry in filter(None, map(round.line.columns.get, hunt.finding.chances)):

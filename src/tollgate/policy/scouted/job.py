@@ -21,7 +21,7 @@ FEWEST_PASSES, STRAGGLER_MARGIN, STRAGGLER_DEVIATIONS = 8, 0.03, 2.5
 # The ages, in runs, at which it is worked out what has yet to show.
 STEPS_PER_RUN = 50
 AGES = np.arange(2 * STEPS_PER_RUN + 1) / STEPS_PER_RUN
-# As counts beside the learnt ones: for a sign that has not been seen, and for all such signs.
+# These counts are added to the learnt ones, for a sign that has not been seen and for all such signs.
 UNSEEN, ALL_UNSEEN = 0.2, 20
 
 
@@ -40,7 +40,7 @@ class Job:
         is_deep: bool = False,
     ) -> None:
         self._traits, self.shards = traits, shards
-        # In seconds: a usual pass, and the length past which a build is a straggler.
+        # A usual pass takes `run` seconds, and a build that takes over `straggling` is a straggler.
         self.run, self.straggling = traits.run or first_guess, math.inf
         if len(traits.passes) >= FEWEST_PASSES:
             spread = statistics.median(abs(seconds - self.run) for seconds in traits.passes)
@@ -54,7 +54,7 @@ class Job:
         self.breaks = min(max(traits.breaks.value, 0.005), 0.5)
         # The share of those that fail only with another change.
         self.paired = min(max(traits.pairs.value, 0.1), 0.7)
-        # That a build of a good tree does not pass on time.
+        # This is the chance that a build of a good tree does not pass on time.
         self.spoils = min(1 - (1 - self.flakes) * (1 - min(traits.mishaps.value, 0.2)), 0.5)
         self._flaked, self._broke = sum(traits.flaky_signs.values()), sum(traits.broken_signs.values())
         self._flaky_signs = traits.flaky_signs
@@ -63,8 +63,8 @@ class Job:
         # A break tends to fail many tests, so their names say little.
         self.names_scatter = traits.sweeping.value > SCATTERED_FROM
         # Most defects name no test, so one is hard to tell from another.
-        self.is_blind = traits.broken_signs.get(UNNAMED, 0) > self._broke / 2
-        is_shuffled = self.shuffled > 0.5 and not self.is_blind
+        self.names_no_tests = traits.broken_signs.get(UNNAMED, 0) > self._broke / 2
+        is_shuffled = self.shuffled > 0.5 and not self.names_no_tests
         # Each shard stops at whichever failed test comes first, so one defect goes by several names.
         stops_at_any = is_shuffled and not self.names_all and traits.further_signs.value > VARIED_FROM
         # The failures of such a job are weighed together, unless short runs can tell them apart.
@@ -72,7 +72,8 @@ class Job:
         self.is_joint = is_hard and not is_deep
         self.names_vary = stops_at_any or self.is_joint
         self.is_deep = is_deep
-        # By step of age: that a change is yet to show a break, to stop a given shard, and to be withdrawn.
+        # For each step of a change's age, these are the chances that it has yet to show a break, to stop a
+        # given shard, and to be withdrawn.
         moments, stops = ([each[part] for each in traits.shows.values()] for part in (0, 1))
         self.unseen = self._later(moments, [1.0] * len(moments), 1, self.breaks)
         self.masks = self._later(moments, stops, 1 / shards, self.breaks)
@@ -92,7 +93,7 @@ class Job:
         return [*(rate * later[:-1]).tolist(), 0.0]
 
     def step(self, seconds: float) -> int:
-        """For `unseen`, `masks` and `leaving`."""
+        """Returns the index of that age in `unseen`, `masks` and `leaving`."""
         runs = seconds / self.run
         return 2 * STEPS_PER_RUN if runs > 2 else int(runs * STEPS_PER_RUN) if runs > 0 else 0
 

@@ -2,11 +2,11 @@
 
 from tollgate.core import records as r
 from tollgate.core.model import Build
-from tollgate.core.state_view import StateView
-from tollgate.core.trend import worker_seconds
+from tollgate.core.progress.trend import worker_seconds
+from tollgate.core.views import StateView
+from tollgate.policy.scouted.batches import EARLY_BATCH, PLACED_BATCH, WHY
 from tollgate.policy.scouted.evidence import Failure
 from tollgate.policy.scouted.line import Line
-from tollgate.policy.scouted.looks import FIRST, SURVEY, WHY
 from tollgate.policy.scouted.traits import Traits, count, remember
 
 MOST_DEPARTED = 256
@@ -70,7 +70,7 @@ class Learner:
             # With one name from each shard, a few breaks look like a sweeping one. But their names recur.
             names = names.difference(self._named)
             self._named = [*self._named, *sorted(names)][-MOST_NAMES:]
-        if build.why != WHY[FIRST] and candidate.depth - build.base_depth > FEW_CHANGES:
+        if build.why != WHY[EARLY_BATCH] and candidate.depth - build.base_depth > FEW_CHANGES:
             return
         held = (entries.get(each.change or 0) for each in self._state.lineage(candidate, build.base_depth))
         breaks = sum(max(each.chance, self._traits.breaks.value) for each in held if each)
@@ -96,5 +96,5 @@ class Learner:
         ran = 1 if build.live or failures else worker_seconds(build) / build.shards / run
         self._traits.flakes.add(bool(failures), min(ran, 1))
         # Any other scout may only have lacked a change that one of its own needs.
-        if failures and (build.kind != "scout" or build.why == WHY[SURVEY]):
+        if failures and (build.kind != "scout" or build.why == WHY[PLACED_BATCH]):
             count(self._traits.flaky_signs, next(iter(build.named_at), failures[0].sign))

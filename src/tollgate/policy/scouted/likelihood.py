@@ -11,7 +11,7 @@ from tollgate.core.model import HUNG
 from tollgate.policy.scouted.evidence import INSTANT, Evidence, Failure, Flags, Floats, Indexes
 from tollgate.policy.scouted.job import ABORTED, MANY, UNNAMED, Job
 
-# That a slow machine puts a defect off, and that a whole shard misses it.
+# These are the chances that a slow machine puts a defect off, and that a whole shard misses it.
 LATE, MISSED = 0.03, 0.0005
 # Within this share of a run, a failure with no name is taken to stop every shard until one outlasts it.
 EARLY = 0.25
@@ -40,7 +40,7 @@ class Likelihood:
     heard_until: float
 
     def pattern(self, anchor: Failure, own: list[Failure]) -> Pattern:
-        """Of the defect to which these failures seem due."""
+        """Returns the pattern of the defect to which these failures seem due."""
         build = anchor.build
         # The other shards may not have failed yet, and never will in a build that stops at the first.
         if anchor.sign == UNNAMED:
@@ -63,7 +63,7 @@ class Likelihood:
         return 1.0 if pattern.is_broad else moving + (1 - moving) / self.evidence.reach.shape[1]
 
     def fits(self, anchor: Failure, pattern: Pattern, alike: list[Failure]) -> Floats:
-        """For each failure, from 0 to 1: how well its moment and its shard go with the pattern."""
+        """Rates each failure, from 0 to 1, by how well its moment and its shard go with the pattern."""
         job = self.job
         apart = np.log(np.array([each.seconds for each in alike]) / pattern.seconds) / job.blur
         anytime = 1.0 if anchor.sign == HUNG else LATE if pattern.is_broad else max(job.shuffled, LATE)
@@ -74,13 +74,13 @@ class Likelihood:
 
     @cached_property
     def ran(self) -> Floats:
-        """By shard and row: for how many seconds. Infinite if it ran every test."""
+        """Has the seconds that each shard of each row ran, or infinity if it ran every test."""
         reach = np.ascontiguousarray(self.evidence.reach.T)
         return np.where(np.isnan(reach), self.heard_until - self.evidence.began, reach)
 
     @cached_property
     def _progress(self) -> tuple[Floats, Floats]:
-        """By shard and row: the logarithm of how long it has run, and that a shuffled test is yet to show."""
+        """Has the logarithm of `ran`, and the chance that a shuffled test has yet to show by then."""
         reach = self.ran
         left = np.interp(reach / self.job.run, (STARTUP, 1), (1, 0))
         if self.job.names_vary:
@@ -89,7 +89,7 @@ class Likelihood:
         return np.log(np.maximum(reach, INSTANT)), left
 
     def silences(self, anchor: Failure, pattern: Pattern, rows: Indexes) -> Floats:
-        """For each build: the chance that the defect, if it is there, has not shown."""
+        """Returns, for each build, the chance that the defect has not shown if it is there."""
         job, (reach, left), (blurs, chances) = self.job, self._progress, SILENCE
         reach = reach.take(rows, axis=1)
         quiet = np.interp(reach, [math.log(pattern.seconds) + each * job.blur for each in blurs], chances)
@@ -113,7 +113,7 @@ class Likelihood:
 
     @cached_property
     def _was_stopped(self) -> Flags:
-        """By row: whether a failure stopped one of its shards."""
+        """Tells, for each row, whether a failure stopped one of its shards."""
         stopped = np.zeros(len(self.evidence.tops), np.bool_)
         for row, failures in self.evidence.failures.items():
             stopped[row] = any(each.stopped for each in failures)

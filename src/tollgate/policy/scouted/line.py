@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from tollgate.core import records as r
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.planner import Planner
-from tollgate.core.state_view import StateView
+from tollgate.core.views import StateView
 
 # A conflict voids all that is behind it, so the line takes only so many changes that have never been merged.
 MOST_UNMERGED = 128
@@ -30,23 +30,25 @@ class Entry:
     column: int
     # On the line, if the cursor has passed it.
     candidate: Candidate | None = None
-    # Whether its last merge had a conflict. None if it has had no merge on the line.
+    # This says whether its last merge had a conflict. It is None before its first merge on the line.
     conflicts: bool | None = None
     # It is expected to fail its tests, or not to merge. Either way the line goes on without it.
     suspect: bool = False
     unmergeable: bool = False
-    # That it fails where it stands, and that the line ahead of it is what will land.
+    # These are the chances that it fails where it stands, and that the line ahead of it is what will land.
     chance: float = 0.0
     likely: float = 0.0
-    # That it is not withdrawn, and has no defect that is yet to show.
+    # This is the chance that it is not withdrawn, and has no defect that is yet to show.
     stays: float = 1.0
     # The hidden defects ahead that are expected to stop a given shard.
     masks: float = math.inf
-    # Its first looks and its surveys, and since when some build has been testing it at all, and in place.
-    looks: tuple[list[Build], list[Build]] = field(default_factory=lambda: ([], []))
+    # It has scouts of early and of placed batches. The times say when any build first tested it at all, and
+    # where it stands.
+    scouts: tuple[list[Build], list[Build]] = field(default_factory=lambda: ([], []))
     tested_at: float = math.inf
     placed_at: float = math.inf
-    # By column, for changes ahead to the same projects: the chance that a defect with a partner has that one.
+    # For the column of each change ahead to the same projects, this has the chance that it is the partner, if
+    # this change fails only in a pair.
     relatives: dict[int, float] = field(default_factory=dict)
     probes: list[Build] = field(default_factory=list)
     was_alone: bool = False
@@ -75,9 +77,9 @@ def _archived(id: int, has_departed: bool) -> Change:
 
 class Line:
     def __init__(self, state: StateView, departed: Collection[int]) -> None:
-        """Of the changes that are archived, all have landed but the `departed`."""
+        """All archived changes are taken to have landed, apart from the `departed`."""
         self._state = state
-        # By change and by column. Those that have ended stay for as long as blame needs them.
+        # Entries are found by change and by column. Ended ones stay for as long as blame needs them.
         self.entries: dict[int, Entry] = {}
         self.columns: dict[int, Entry] = {}
         # The columns of the first queued change, of the first that is not laid, and of the next approval.

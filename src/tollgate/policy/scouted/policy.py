@@ -1,6 +1,6 @@
 """Each round reads the builds, weighs the failures, lays the line and gives out the workers.
 
-docs/policies.md gives the theory.
+docs/design/policies.md gives the theory.
 """
 
 import itertools
@@ -12,13 +12,14 @@ from tollgate.core import records as r
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Memory
-from tollgate.core.state_view import StateView
+from tollgate.core.views import StateView
 from tollgate.policy.landing import end_front
-from tollgate.policy.scouted import short_runs, sieves, verdicts
+from tollgate.policy.scouted import halving, short_runs, verdicts
+from tollgate.policy.scouted.batches import EARLY_BATCH, PLACED_BATCH, WHY, ScoutBatches
 from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.cancel import cut, make_way
 from tollgate.policy.scouted.chain import Chain
-from tollgate.policy.scouted.edits import look_at_edits
+from tollgate.policy.scouted.edits import scout_edits
 from tollgate.policy.scouted.evidence import Evidence
 from tollgate.policy.scouted.expectations import expect
 from tollgate.policy.scouted.futures import build_futures
@@ -26,7 +27,6 @@ from tollgate.policy.scouted.job import Job
 from tollgate.policy.scouted.learning import Learner
 from tollgate.policy.scouted.likelihood import Likelihood
 from tollgate.policy.scouted.line import Line
-from tollgate.policy.scouted.looks import FIRST, SURVEY, WHY, Looks
 from tollgate.policy.scouted.probes import ALONE, IN_PLACE, Probes
 from tollgate.policy.scouted.round import Round
 from tollgate.policy.scouted.traits import Traits
@@ -42,12 +42,12 @@ LEAST_PAUSE, LONGEST_PAUSE = 0.05, 120.0
 # After a gap of this share of a run between rounds, results may be on their way for as long again.
 GAP = 0.08
 # Why a scout is built without the changes ahead of its own.
-ON_MAIN = (WHY[FIRST], ALONE, sieves.ON_MAIN, short_runs.ALONE)
+ON_MAIN = (WHY[EARLY_BATCH], ALONE, halving.ON_MAIN, short_runs.ALONE)
 
 
 def _is_read(build: Build) -> bool:
     # Its pass may lack the very job that fails its tree.
-    if build.purpose == "other_jobs" and not build.binds:
+    if build.purpose == "other_jobs" and not build.has_failed_a_test:
         return False
     return not (build.is_spare or build.purpose == "canary" or build.is_of_ladder)
 
@@ -62,17 +62,17 @@ class Scouted:
         self.line = Line(state, self.traits.departed)
         self.evidence = Evidence(state, self.line, config.shards)
         self.blame = Blame(self.evidence, self.line, self.traits, tuning)
-        self._looks = Looks(self.line, config.queue)
-        # The changes that were seen to edit the jobs, and may lack a look with main's.
+        self._batches = ScoutBatches(self.line, config.queue)
+        # These changes were seen to edit the jobs, and may lack a scout that runs main's.
         self._edits: set[int] = set()
-        self._probes = Probes(self._looks)
-        self._short_runs = short_runs.ShortRuns(self._looks)
+        self._probes = Probes(self._batches)
+        self._short_runs = short_runs.ShortRuns(self._batches)
         self._window = Window(config.queue, self.traits.window)
         self._unread = dict.fromkeys(state.builds)
         self._inherited = set(state.builds)
         self.blame.taught_until = state.next_build - 1
         self._condemned: dict[int, float] = {}
-        self._strays: list[Build] = []
+        self._inherited_probes: list[Build] = []
         # The last round whose beliefs are complete, and what is left of the one under way.
         self._round: Round | None = None
         self._work: Iterator[int] | None = None
@@ -81,8 +81,8 @@ class Scouted:
         self._learner = Learner(state, self.line, self.traits)
         self._failed: list[Build] = []
         self._depth = state.root.depth if state.main else 0
-        self._planned_at = self._heard_until = self._deaf_until = -math.inf
-        # Since the last round: something has happened, and a build has been cancelled.
+        self._planned_at = self._heard_until = self._awaits_results_until = -math.inf
+        # These say whether anything has happened since the last round, and whether a build was cancelled.
         self._has_news, self._has_cancelled = True, False
 
     @property
@@ -173,7 +173,7 @@ class Scouted:
         end_front(planner, self._to_blame, self._straggling)
         for entry in self.line.pass_ended():
             self.evidence.ended(entry)
-            self._looks.ended(entry)
+            self._batches.ended(entry)
 
     def _to_blame(self, candidate: Candidate) -> Build | None:
         entry = self.line.entries[candidate.change or 0]
@@ -189,7 +189,7 @@ class Scouted:
         can_focus = bool(planner.focusing_shards)
         job = Job(self.traits, self._shards, self._first_guess(now), can_focus=can_focus, is_deep=is_deep)
         yield from self._read(job)
-        is_deaf = self._listen(job, now, since)
+        awaits_results = self._listen(job, now, since)
         yield from self.blame.weigh(Likelihood(self.evidence, job, self._heard_until), now)
         window_end = self._column_at(planner.waiting_places + self.window)
         horizon = max(window_end, self._column_at(int(PLACES * planner.capacity) + SPARE_PLACES))
@@ -198,7 +198,7 @@ class Scouted:
         self._round = round
         while line.lay(planner, self._laid_to):
             yield tuning.work_per_step
-        if not is_deaf:
+        if not awaits_results:
             wasted = yield from cut(round, self._condemned)
             wasted, self._failed = wasted + self._failed, []
             running = sum(each.kind == "chain" and each.state == "running" for each in self._state.live())
@@ -223,10 +223,10 @@ class Scouted:
                 builds = self._state.builds.values()
                 ends = (each.ended_at for each in builds if each.state in ("passed", "failed"))
                 since = max((at for at in ends if at and at < now), default=now)
-            self._deaf_until, self._heard_until = now + GAP * job.run, since
-        if not (is_deaf := now < self._deaf_until <= now + GAP * job.run):
+            self._awaits_results_until, self._heard_until = now + GAP * job.run, since
+        if not (awaits_results := now < self._awaits_results_until <= now + GAP * job.run):
             self._heard_until = now
-        return is_deaf
+        return awaits_results
 
     def _read(self, job: Job) -> Iterator[int]:
         state, evidence = self._state, self.evidence
@@ -240,7 +240,7 @@ class Scouted:
                 continue
             if build.id in self._inherited:
                 self._inherit(build)
-            self._looks.has_news(build)
+            self._batches.has_news(build)
             if build.in_outage:
                 evidence.discard(build)
             elif build.started_at is not None:
@@ -259,29 +259,29 @@ class Scouted:
         state, entries = self._state, self.line.entries
         if build.why in WHY:
             lineage = state.lineage(state.candidates[build.candidate], build.base_depth)
-            last = itertools.islice(lineage, self._tuning.batch[SURVEY] // 2)
-            self._looks.adopt(build, [entries[each.change] for each in last if each.change in entries])
+            last = itertools.islice(lineage, self._tuning.batch[PLACED_BATCH] // 2)
+            self._batches.adopt(build, [entries[each.change] for each in last if each.change in entries])
         elif build.focus:
             self._short_runs.adopt(build)
-        elif build.why in (ALONE, IN_PLACE, sieves.ON_MAIN, sieves.IN_PLACE) and build.live:
-            self._strays.append(build)
+        elif build.why in (ALONE, IN_PLACE, halving.ON_MAIN, halving.IN_PLACE) and build.live:
+            self._inherited_probes.append(build)
 
     def _give_out_workers(self, round: Round) -> Iterator[int]:
         """To what is worth most first."""
         planner, tuning, chain = round.planner, self._tuning, Chain(round)
-        for build in self._strays:
+        for build in self._inherited_probes:
             entry = self.line.entries.get(build.change or 0)
             if not (entry and entry.queued and 1 - tuning.sure < entry.chance < tuning.sure):
                 planner.cancel(build, "it can tell nothing more")
-        self._strays = [each for each in self._strays if each.live]
-        yield from self._looks.recall(round)
+        self._inherited_probes = [each for each in self._inherited_probes if each.live]
+        yield from self._batches.recall(round)
         make_way(round)
         yield from chain.build_needed(tuning.build_at[1], -1 - planner.capacity // 25)
-        look_at_edits(round, self._edits)
+        scout_edits(round, self._edits)
         yield from self._short_runs.send(round)
         yield from self._probes.send(round)
-        yield from self._looks.send(round, SURVEY)
-        yield from self._looks.send(round, FIRST)
+        yield from self._batches.send(round, PLACED_BATCH)
+        yield from self._batches.send(round, EARLY_BATCH)
         yield from chain.build_needed(0, chain.reserve)
         yield from build_futures(round)
         yield from chain.build_the_rest(tuning.own_build_at)

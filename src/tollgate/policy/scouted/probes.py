@@ -9,11 +9,17 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from tollgate.core.model import HUNG
-from tollgate.policy.scouted import short_runs, sieves
+from tollgate.policy.scouted import halving, short_runs
+from tollgate.policy.scouted.batches import (
+    EARLY_BATCH,
+    LONGEST_SCOUT,
+    PRIORITY,
+    WORK_OF_A_SCOUT,
+    ScoutBatches,
+)
 from tollgate.policy.scouted.blame import CROWD, Hunt
 from tollgate.policy.scouted.job import ABORTED, MANY, UNNAMED
 from tollgate.policy.scouted.line import Entry
-from tollgate.policy.scouted.looks import FIRST, LIFE, PRIORITY, WORK_OF_A_SCOUT, Looks
 from tollgate.policy.scouted.round import KNOWN_FROM, Round
 
 ALONE, IN_PLACE = "It tests this change alone, and decides nothing", "It settles a doubt about this change"
@@ -26,8 +32,8 @@ SETTLED = 0.8
 
 
 class Probes:
-    def __init__(self, looks: Looks) -> None:
-        self._looks = looks
+    def __init__(self, batches: ScoutBatches) -> None:
+        self._batches = batches
         self._hunts: dict[Hunt, None] = {}
 
     def send(self, round: Round) -> Iterator[int]:
@@ -36,13 +42,13 @@ class Probes:
         self._hunts |= dict.fromkeys(each for each in hunts.values() if not each.is_over)
         for hunt in sorted(self._hunts, key=lambda each: min(each.finding.chances, default=0)):
             doubts = _doubts(round, hunt) if hunts.get(hunt.anchor) is hunt else {}
-            (sieves.recall if hunt.is_joint else _recall)(round, hunt, doubts)
+            (halving.recall if hunt.is_joint else _recall)(round, hunt, doubts)
             if not doubts:
                 del self._hunts[hunt]
             elif not short_runs.serves(round, hunt) and (sum(doubts.values()) >= WORTH_A_HUNT or hunt.probes):
                 before = len(hunt.probes)
                 if hunt.is_joint:
-                    sieves.send(round, self._looks, hunt, doubts)
+                    halving.send(round, self._batches, hunt, doubts)
                 else:
                     self._widen(round, hunt, doubts)
                 yield WORK_OF_A_SCOUT // 4 * (len(hunt.probes) - before)
@@ -59,7 +65,7 @@ class Probes:
             for entry in round.line.queued(first - CROWD, last + CROWD) if last - first <= CROWD else ():
                 if not (entry.was_alone or entry.unmergeable) and round.has_room_for_scouts(1, ()):
                     entry.was_alone = True
-                    self._looks.start(round, FIRST, round.planner.state.root, [entry])
+                    self._batches.start(round, EARLY_BATCH, round.planner.state.root, [entry])
                     yield WORK_OF_A_SCOUT // 4
 
     def _widen(self, round: Round, hunt: Hunt, doubts: dict[Entry, float]) -> None:
@@ -82,7 +88,7 @@ class Probes:
         due = 0.5
         for entry, weight in weights.items():
             count, due = divmod(due + min(most, scale * weight), 1)
-            is_clear = entry.masks <= 2 * round.survey_masks + finding.pattern.stops
+            is_clear = entry.masks <= 2 * round.placed_batch_masks + finding.pattern.stops
             # If an answer takes most of a run, there is no time to ask one question after the other.
             both = not is_quick and doubts[entry] > WORTH_A_HUNT and finding.paired < 0.9 and not is_located
             for place in (True, False) if both else (in_place,):
@@ -95,18 +101,18 @@ class Probes:
                         self._start(round, hunt, entry, place)
 
     def _start(self, round: Round, hunt: Hunt, entry: Entry, in_place: bool) -> None:
-        planner, looks = round.planner, self._looks
+        planner, batches = round.planner, self._batches
         shards = () if (shard := round.shard_of(hunt)) is None else (shard,)
         if entry.change is planner.state.head or not round.has_room_for_scouts(1, shards):
             return
         if in_place and entry.chance > KNOWN_FROM:
-            tip = (ahead := looks.ahead_of(round, entry)) and planner.extend(ahead, entry.change)
+            tip = (ahead := batches.ahead_of(round, entry)) and planner.extend(ahead, entry.change)
         elif in_place:
             tip = round.line.laid(entry)
         else:
-            along = looks.relatives(round, [entry], planner.state.root, Counter())
+            along = batches.relatives(round, [entry], planner.state.root, Counter())
             along = [each for each in along if hunt.finding.culprits.get(each.column, 0) < 0.02]
-            tip = looks.tree(round, planner.state.root, [entry, *along])
+            tip = batches.tree(round, planner.state.root, [entry, *along])
         if tip and not tip.broken and not planner.state.passed(tip):
             build = planner.start(
                 tip, "scout", PRIORITY, IN_PLACE if in_place else ALONE, fail_fast=False, only=shards
@@ -141,7 +147,7 @@ def _recall(round: Round, hunt: Hunt, doubts: dict[Entry, float]) -> None:
         is_between = (
             in_place and doubts and next(iter(doubts)).column <= entry.column <= next(reversed(doubts)).column
         )
-        is_old = planner.now - (build.began_at or math.inf) > LIFE * round.job.run
+        is_old = planner.now - (build.began_at or math.inf) > LONGEST_SCOUT * round.job.run
         if (
             is_old
             or is_doomed

@@ -4,7 +4,7 @@ from collections import Counter
 from itertools import islice
 
 from tollgate.base.config import Queue
-from tollgate.base.projects import projects_of
+from tollgate.base.paths import projects_of
 from tollgate.policy.scouted.line import Entry
 
 MOST_RELATIVES = 24

@@ -16,12 +16,12 @@ LEFT_BY_SCOUTS = 0.04
 KNOWN_FROM = 0.8
 # So many approvals in a run never make the chain thin.
 FEW_CHANGES = 32
-# In runs. Most doubts are settled this soon, by builds that were already running.
+# Most doubts are settled within so many runs, by builds that were already running.
 SETTLES_WITHIN = 0.06
-# Of a cheap batch, in the usual time to gather one.
+# A day is busy if this share of a cheap batch arrives in the usual time to gather one.
 BUSY_FROM = 0.38
-# Of changes in the queue.
-WARY_FROM = 128
+# A line can settle late only if so many changes are queued.
+SETTLES_LATE_FROM = 128
 
 
 @dataclass(frozen=True)
@@ -37,9 +37,13 @@ class Round:
     horizon: int
 
     @cached_property
-    def is_wary(self) -> bool:
+    def settles_late(self) -> bool:
         """Whether the line is long and settles late, so that many proofs would be begun in vain."""
-        return self.job.names_vary and not self.job.names_all and self.line.end - self.line.head >= WARY_FROM
+        return (
+            self.job.names_vary
+            and not self.job.names_all
+            and self.line.end - self.line.head >= SETTLES_LATE_FROM
+        )
 
     @cached_property
     def is_thin(self) -> bool:
@@ -48,7 +52,7 @@ class Round:
         # A change waits up to about two runs, so a longer queue is as heavy a load.
         in_a_run = max(self.changes_a_run, (line.end - line.head) / 2)
         is_heavy = in_a_run > tuning.thin_from * self.planner.capacity + FEW_CHANGES
-        return is_heavy or self.is_wary or not tuning.own_builds
+        return is_heavy or self.settles_late or not tuning.own_builds
 
     @cached_property
     def changes_a_run(self) -> int:
@@ -59,18 +63,22 @@ class Round:
         """How many times as long to gather a batch. It saves few workers unless many changes come."""
         cheap, gathered = self.tuning.cheap_batch, self.tuning.gather[0] * self.changes_a_run
         # Until some builds have passed, the length of a run is a guess.
-        is_busy = gathered > BUSY_FROM * cheap and self.job.straggling < math.inf and not self.job.is_blind
+        is_busy = (
+            gathered > BUSY_FROM * cheap and self.job.straggling < math.inf and not self.job.names_no_tests
+        )
         return min(max(cheap / gathered, 1), 2) if is_busy else 1
 
     @cached_property
-    def survey_masks(self) -> float:
+    def placed_batch_masks(self) -> float:
         if self.job.names_vary:
-            return self.tuning.varied_survey_masks if self.job.is_deep else math.inf
-        return self.tuning.blind_survey_masks if self.job.is_blind else self.tuning.survey_masks
+            return self.tuning.varied_placed_masks if self.job.is_deep else math.inf
+        return (
+            self.tuning.nameless_placed_masks if self.job.names_no_tests else self.tuning.placed_batch_masks
+        )
 
     @cached_property
     def stoppers(self) -> dict[int, int]:
-        """By shard, as bits: the changes that are known to stop it."""
+        """Has, for each shard, the changes that are known to stop it, as bits."""
         stoppers: dict[int, int] = {}
         for hunt in self.blame.hunts.values():
             chances, pattern = hunt.finding.chances, hunt.finding.pattern
@@ -83,7 +91,7 @@ class Round:
 
     @cached_property
     def lasting_hunts(self) -> list[Hunt]:
-        """Those that the builds which were already running have not settled."""
+        """Has the hunts that the builds which were already running have not settled."""
         since = self.planner.now - SETTLES_WITHIN * self.job.run
         hunts = (each for each in self.blame.hunts.values() if not each.is_over)
         return [each for each in hunts if (each.anchor.build.began_at or 0) + each.anchor.seconds <= since]

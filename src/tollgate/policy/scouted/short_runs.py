@@ -8,10 +8,10 @@ from collections import Counter
 from collections.abc import Iterator
 
 from tollgate.core.model import Build, Candidate, Focus
+from tollgate.policy.scouted.batches import PRIORITY, WORK_OF_A_SCOUT, ScoutBatches
 from tollgate.policy.scouted.blame import Hunt
 from tollgate.policy.scouted.job import SHORT_WITHIN, is_a_test
 from tollgate.policy.scouted.line import Entry
-from tollgate.policy.scouted.looks import PRIORITY, WORK_OF_A_SCOUT, Looks
 from tollgate.policy.scouted.round import Round
 
 IN_PLACE, ALONE = (
@@ -29,8 +29,8 @@ MAY_BE_PAIRED = 0.02
 
 
 class ShortRuns:
-    def __init__(self, looks: Looks) -> None:
-        self._looks = looks
+    def __init__(self, batches: ScoutBatches) -> None:
+        self._batches = batches
         self._running: list[Build] = []
 
     def adopt(self, build: Build) -> None:
@@ -105,9 +105,9 @@ class ShortRuns:
 
     def _alone(self, round: Round, hunt: Hunt, entry: Entry) -> Candidate | None:
         root = round.planner.state.root
-        along = self._looks.relatives(round, [entry], root, Counter())
+        along = self._batches.relatives(round, [entry], root, Counter())
         along = [each for each in along if hunt.finding.culprits.get(each.column, 0) < 0.02]
-        return self._looks.tree(round, root, [entry, *along])
+        return self._batches.tree(round, root, [entry, *along])
 
 
 def serves(round: Round, hunt: Hunt) -> bool:

@@ -35,29 +35,29 @@ class Traits(Struct):
     window: int = 0
     # The lengths of the last passes, in seconds.
     passes: list[float] = field(default_factory=list)
-    # Of builds: those that flake, and those that straggle or are lost.
+    # These are the shares of builds that flake, and that straggle or are lost.
     flakes: Share = field(default_factory=lambda: Share(1, 40, 300))
     mishaps: Share = field(default_factory=lambda: Share(2, 40, 10_000))
     # The last change whose builds have taught their flakes.
     taught: int = 0
-    # Of failed builds of a few changes: those that name many tests.
+    # This share of the failed builds of a few changes name many tests.
     sweeping: Share = field(default_factory=lambda: Share(0, 4, 100))
-    # Of the signs that were traced to a change: those that were not its first.
+    # This share of the signs that were traced to a change were not its first.
     further_signs: Share = field(default_factory=lambda: Share(3, 4, 100))
-    # Of the defects that were traced: those that take a second change.
+    # This share of the defects that were traced take a second change.
     pairs: Share = field(default_factory=lambda: Share(1, 5, 100))
-    # Of short runs: those that say in time whether their tests pass.
+    # This share of short runs say in time whether their tests pass.
     answers: Share = field(default_factory=lambda: Share(8, 8, 100))
-    # Of changes.
+    # These are the shares of changes that are broken, and that are withdrawn.
     breaks: Share = field(default_factory=lambda: Share(4, 100, 600))
     withdrawals: Share = field(default_factory=lambda: Share(1, 100, 1000))
-    # By sign: how many flakes and how many defects have shown so.
+    # These count how many flakes, and how many defects, have shown each sign.
     flaky_signs: dict[str, float] = field(default_factory=dict)
     broken_signs: dict[str, float] = field(default_factory=dict)
-    # For the last broken changes: after how many seconds each showed, and the share of shards it stopped.
+    # Each of the last broken changes showed after so many seconds, and stopped this share of the shards.
     shows: dict[int, tuple[float, float]] = field(default_factory=dict)
     withdrawn_after: list[float] = field(default_factory=list)
-    # For the last defects: the spread of the logarithms of their moments, and whether they changed shards.
+    # Each of the last defects has the spread of the logarithms of its moments, and whether it changed shards.
     spreads: list[float] = field(default_factory=list)
     moves: list[bool] = field(default_factory=list)
     # Some shard has named two failed tests, so one that goes on without naming a test has passed it.

@@ -34,7 +34,7 @@ def known_outcome(round: Round, candidate: Candidate) -> float | None:
         return 1.0
     ahead = state.candidates[candidate.parent or 0]
     # One outage fails all the copies that begin together, and names no test.
-    failed = [build for build in failed if build.named_at or round.job.is_blind]
+    failed = [build for build in failed if build.named_at or round.job.names_no_tests]
     if len(failed) < FEWEST_FAILURES or not _is_a_defect(failed, round.job.run):
         return None
     is_sound = ahead is state.root or state.passed(ahead) or _controls_got_past(round, candidate, failed)
@@ -47,7 +47,9 @@ def _controls_got_past(round: Round, suspect: Candidate, failed: Sequence[Build]
     ahead = state.builds_of(state.candidates[suspect.parent or 0])
     own = [each for each in ahead if each.subject == suspect.change]
     ages = ((each.ended_at or round.planner.now) - each.began_at for each in own if each.began_at is not None)
-    return sum(age > point for age in ages) > 1 and not any(each.binds or each.symptoms for each in own)
+    return sum(age > point for age in ages) > 1 and not any(
+        each.has_failed_a_test or each.symptoms for each in own
+    )
 
 
 def _is_a_defect(failed: Sequence[Build], run: float) -> bool:

@@ -1,7 +1,16 @@
 """Weighs what may have caused one failure, the *anchor*, against the builds that are near it in the queue.
 
 The cause is a flake, an outage, an unsteady test, or a change that the build held. That change may be broken
-alone, or only with some other change, or only without one. Each guess says which builds should fail alike. By
+Bayes' rule it gains from those that did, and loses from those that ran long enough and did not.
+
+Builds are taken to be independent, so a guess's posterior is its prior times one ratio for each build in
+which it puts the defect. The ratio is P(what the build showed, with the defect) / P(the same, without it):
+
+    a like failure    how well it fits, over the chance that a flake or another defect gave it
+    no such failure   the chance that the defect has yet to show, over 1
+
+A build's *weight* is the logarithm of that ratio. The sums for all guesses are then one product of matrices:
+the builds that hold each culprit, times their weights, times the builds that meet each of the `Conditions`.
 Bayes' rule it gains from those that did, and loses from those that ran long enough and did not.
 """
 
@@ -29,7 +38,7 @@ FAVOURITE_FROM = 0.15
 # Priors, beside a change that is broken alone: one that fails with another, one that fails without a change
 # ahead, one that fails until a change behind mends it, and an unsteady test.
 PAIR, NEED, MENDED, UNSTEADY = 0.2, 0.07, 0.03, 0.05
-# The same for an outage that fails one shard, and all.
+# These are the priors of an outage that fails one shard, and of one that fails all.
 OUTAGE = (0.001, 0.05)
 # The share of those pairs and needs that no one sampled change explains.
 UNSAMPLED = 0.1
@@ -42,7 +51,7 @@ TOGETHER, FURTHEST = 0.01, 200
 NEGLIGIBLE = 0.001
 # Two weighings that are this sure of one culprit settle a hunt. If it reads so many builds, it then rests.
 SETTLED, MANY_ROWS = 0.99, 500
-# In runs: the rest of a change that is broken alone, and of one whose partner may yet leave the line.
+# It rests for so many runs: longer if the change is broken alone than if its partner may leave the line.
 REST = (0.44, 0.14)
 
 
@@ -51,18 +60,19 @@ class Finding:
     """What one hunt believes."""
 
     pattern: Pattern
-    # That it is more than a flake, or than what other hunts have found, and that no change is to blame.
+    # `real` is the chance that the failure has a cause beyond a flake and what other hunts have found.
+    # `general` is the chance that this cause is no change, but an outage or an unsteady test.
     real: float = 0.0
     general: float = 0.0
-    # By column: that the change has the defect, and that it then fails where it stands.
+    # Each column has the chance that its change has the defect, and that it then fails where it stands.
     culprits: dict[int, float] = field(default_factory=dict)
     chances: dict[int, float] = field(default_factory=dict)
     # The first of those without regard to what other hunts say of the change.
     by_itself: dict[int, float] = field(default_factory=dict)
-    # That it takes a second change, and the column of the likeliest.
+    # This is the chance that the defect takes a second change, and the column of the likeliest.
     paired: float = 0.0
     partner: int = -1
-    # For failures with the same sign: that the defect was in that build, and that it would show so.
+    # Each failure with the same sign has the chance that the defect was in its build, and that it caused it.
     fires: dict[Failure, float] = field(default_factory=dict)
     explains: dict[Failure, float] = field(default_factory=dict)
     # The last of those, had that failure not been seen. Other hunts go by this, or it would count twice.
@@ -107,7 +117,7 @@ class Conditions:
         ahead = (related + counts * anyone) * np.where(self.held, PAIR, NEED)
         behind = counts * (~self.held * MENDED / NEAR)
         placed, shape = self._is_placed, (len(columns), 3 + len(taken))
-        # By culprit and condition: the prior, and whether the culprit then fails where it stands.
+        # Each culprit and condition has a prior, and says whether the culprit then fails where it stands.
         self.priors, self.fails = np.empty(shape), np.empty(shape, np.bool_)
         self.priors[:, :3] = (1, UNSAMPLED * PAIR, UNSAMPLED * PAIR) if placed else (1, UNSAMPLED * NEED, 0)
         if not placed:
@@ -118,7 +128,7 @@ class Conditions:
         self.fails[:, 3:] = (self.held == lands) | (is_behind & ~self.held)
 
     def met(self, rows: Indexes) -> Floats:
-        """By condition and build: 1 or 0."""
+        """Returns 1 where a build meets a condition and 0 elsewhere, by condition and build."""
         met = np.empty((self.priors.shape[1], len(rows)), np.float32)
         met[0], met[1] = 1, self._evidence.placed[rows] == self._is_placed
         met[2] = self._evidence.covers(rows, self._landing) if self._is_placed else 1
@@ -126,7 +136,7 @@ class Conditions:
         return met
 
     def partner(self, chances: Floats) -> tuple[float, int]:
-        """From the chance of each condition: as in `Finding`."""
+        """Turns the chance of each condition into `Finding.paired` and `Finding.partner`."""
         partners = chances[3:] * self.held
         return float(partners.sum() + chances[1:3].sum() * self._is_placed), int(
             self.others[partners.argmax()]
@@ -253,7 +263,9 @@ class Weighing:
         is_near[0] = False
         is_near = is_near.take(self._evidence.tops - tops[0], mode="clip")
         # A narrow pass may have skipped the test that failed its changes, so it speaks only of later ones'.
-        is_near &= ~(self._evidence.hollow & (self._evidence.tops >= self._evidence.tops[self._anchor.row]))
+        is_near &= ~(
+            self._evidence.narrow_passes & (self._evidence.tops >= self._evidence.tops[self._anchor.row])
+        )
         return np.flatnonzero(is_near & (self._evidence.began < math.inf))
 
     def _told(self, rows: Indexes, weights: Floats, columns: Indexes) -> tuple[Indexes, int]:
@@ -273,7 +285,7 @@ class Weighing:
         return 1 - (1 - min(chance, 1)) * unforeseen
 
     def _weights(self, rows: Indexes) -> Floats:
-        """By build, as logarithms: how much likelier what it showed is if it has the defect."""
+        """Returns, for each build, the logarithm of how much likelier what it showed is with the defect."""
         ratios = self._likelihood.silences(self._anchor, self._pattern, rows)
         if alibis := self._evidence.alibis(self._anchor.sign):
             ratios[np.isin(rows, alibis)] = MISSED
@@ -291,7 +303,7 @@ class Weighing:
         return np.asarray(np.log(ratios).round(3))
 
     def _logs(self, behind: int, weights: Floats, scores: Floats, met: Floats) -> tuple[Floats, float]:
-        """By culprit and condition: the weight of that guess, less the amount that comes with it.
+        """Returns the weight of each culprit and condition, and an excess that was taken off them all.
 
         One more defect, behind the anchor, would explain all the failures there. That bounds their say.
         """
@@ -397,7 +409,7 @@ def _best_partners(evidence: Evidence, rows: Indexes, weights: Floats, first: in
 
 
 def _related(relatives: list[dict[int, float]], others: Indexes) -> Floats:
-    """By culprit and other change: the chance that it is the partner for being a relative."""
+    """Returns, by culprit and other change, the chance that this is the partner for being a relative."""
     columns = np.fromiter(chain.from_iterable(relatives), np.intp)
     chances = np.fromiter(chain.from_iterable(map(dict.values, relatives)), float)
     culprits = np.repeat(np.arange(len(relatives)), [*map(len, relatives)])

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from tollgate.base.config import Queue
 from tollgate.core.model import Build
 
-# In places for each build that the pool can run: its start, and the least that it shrinks to.
+# The window's start and its least size are so many places for each build that the pool can run.
 PLACES, LEAST_PLACES = 3.5, 2.0
 # So many more let a small pool carry changes.
 SPARE_PLACES = 64

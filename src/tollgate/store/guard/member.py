@@ -204,7 +204,8 @@ class Member:
             return task.result()
         status, self._last_words = etcd.ended.result(), etcd.last_words
         # A signal says nothing about the disk.
-        self._crashes += status > 0
+        if status > 0:
+            self._crashes += 1
         self._publish(
             state="loading", quorum=False, reason=f"etcd ended with status {status} {etcd.last_words}"
         )

@@ -72,7 +72,7 @@ def peer_socket(name: str) -> str:
 
 
 def lock_folder(folder: Path) -> None:
-    """For the life of this process."""
+    """The lock lasts for the life of this process."""
     try:
         fcntl.flock(os.open(folder, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:

@@ -45,7 +45,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     state: Literal["loading", "waiting", "running"]
     reason: str = ""
     init: bool = False
-    # As of the start. None: the disk is empty or damaged.
+    # This is the log as it was at the start, or None if the disk is empty or damaged.
     log: Log | None = None
     damaged: bool = False
     invitation: Invitation = Invitation()

@@ -1,13 +1,18 @@
-"""A repository that the worker processes of one machine fill together, and that any of them may empty."""
+"""A repository that the worker processes of one machine fill together, and that any of them may empty.
+
+One process fetches under `machine_lock`, while the others wait for the result. A checkout borrows the packs
+as hard links (`Loan`), so a job keeps its objects however long it runs, whatever the cache joins or drops.
+"""
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import random
 import secrets
 import shutil
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -16,7 +21,7 @@ import msgspec
 from msgspec import Struct, field
 
 from tollgate.base.errors import NotFound, TollgateError
-from tollgate.git.command import init_bare
+from tollgate.git.command import GitFailed, environment, git, init_bare
 from tollgate.packs.faults import DiskFull, FetchFailed, ServerFault, TooLarge, Unbuildable
 from tollgate.packs.format import Damaged
 from tollgate.packs.room import NO_ROOM
@@ -24,9 +29,11 @@ from tollgate.packs.transfer import download
 from tollgate.runtime.folders import make_folder
 from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.folder import FolderDamaged, PackFolder
-from tollgate.worker.cache.lock import machine_lock
 
-# Long enough to outlast a failover.
+POLL_SECONDS = 0.02
+FROZEN_SECONDS = 5.0
+
+# This is long enough to outlast a failover.
 RETRY_SECONDS = 20.0
 DEADLINE_SECONDS = 1800.0
 # The group of packs that hold `CacheManifest.roots`. Each builds on the last, so none can go by itself.
@@ -35,6 +42,43 @@ ROOTS = "roots"
 SPARE_ROOT_BYTES = 64 * 2**20
 # A file or folder of the repository is not what it was left as.
 _MISSHAPEN = (FolderDamaged, FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError)
+
+
+@contextlib.asynccontextmanager
+async def machine_lock(path: Path) -> AsyncIterator[None]:
+    """The holder shows signs of life. One that is frozen loses the lock, so it can't stall its neighbours."""
+    descriptor = await _acquire(path)
+    heartbeat = asyncio.create_task(_heartbeat(descriptor))
+    try:
+        yield
+    finally:
+        heartbeat.cancel()
+        os.close(descriptor)
+
+
+async def _acquire(path: Path) -> int:
+    last_sign, since = None, time.monotonic()
+    while True:
+        descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            sign = os.fstat(descriptor).st_mtime_ns
+            os.close(descriptor)
+        else:
+            os.utime(descriptor)
+            return descriptor
+        if sign != last_sign:
+            last_sign, since = sign, time.monotonic()
+        elif time.monotonic() - since > FROZEN_SECONDS:
+            path.unlink(missing_ok=True)
+        await asyncio.sleep(POLL_SECONDS)
+
+
+async def _heartbeat(descriptor: int) -> None:
+    while True:
+        await asyncio.sleep(FROZEN_SECONDS / 10)
+        os.utime(descriptor)
 
 
 class CacheManifest(Struct, forbid_unknown_fields=True):
@@ -107,7 +151,7 @@ class SharedRepository:
         self.git_dir = folder.resolve()
         self.packs = PackFolder(self.git_dir / "objects" / "pack")
         self.downloads = downloads
-        # As this process last saw it.
+        # This is the generation that this process last saw.
         self.generation: str | None = None
         self._holdings_file = self.git_dir / "holdings.json"
         self._lock = asyncio.Lock()
@@ -191,3 +235,41 @@ class SharedRepository:
         scratch.write_bytes(msgspec.json.encode(holdings))
         scratch.replace(self._holdings_file)
         self.generation = holdings.generation
+
+
+class Loan:
+    """The packs that one checkout borrows from its machine's cache.
+
+    `folder` is a git object directory. `needed` are the trees and commits that must be complete in it.
+    """
+
+    def __init__(self, folder: Path, lenders: Sequence[SharedRepository], needed: Sequence[str]) -> None:
+        self.folder = folder
+        self.git_dir = lenders[0].git_dir
+        self._packs = PackFolder(folder / "pack")
+        self._lenders = {lender: lender.generation for lender in lenders}
+        self.needed = list(needed)
+
+    def environment(self) -> dict[str, str]:
+        """The environment for a git in `git_dir` that sees only the borrowed objects."""
+        return environment() | {"GIT_OBJECT_DIRECTORY": str(self.folder)}
+
+    def take(self) -> None:
+        self._packs.mirror([lender.packs for lender in self._lenders])
+
+    async def heal(self, *, wrong_content: bool = False) -> bool:
+        """Reads every byte. If there is damage, or `wrong_content`, empties the lenders and returns True."""
+        sealed = await asyncio.to_thread(self._packs.intact)
+        if sealed and not wrong_content and await self._complete():
+            return False
+        for lender, generation in self._lenders.items():
+            await lender.discard(generation, doubt_leader=sealed)
+        return True
+
+    async def _complete(self) -> bool:
+        trees = [f"{oid}^{{tree}}" for oid in self.needed]
+        try:
+            await git(self.git_dir, "rev-list", "--objects", "--quiet", *trees, env=self.environment())
+        except GitFailed:
+            return False
+        return True

@@ -18,8 +18,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tollgate.git.trees import SUBMODULE
-from tollgate.worker.checkout.leftovers import remove
-from tollgate.worker.checkout.recursion import Recursive, run_recursive
+from tollgate.worker.checkout.files import Recursive, remove, run_recursive
 from tollgate.worker.checkout.trees import Trees
 
 _GET_FLAGS, _SET_FLAGS = 0x80086601, 0x40086602
@@ -73,7 +72,7 @@ class Permissions(NamedTuple):
     owner: tuple[int, int]
     # Access control lists are among them.
     attributes: dict[str, bytes]
-    # Those that `chattr` sets. New files inherit them.
+    # These are the flags that `chattr` sets. New files inherit them.
     flags: int
 
     @classmethod

@@ -15,22 +15,17 @@ from tollgate.packs.faults import ServerFault, TooLarge, Unbuildable
 from tollgate.packs.requests import ConfirmCommit, ConfirmLfs, Via
 from tollgate.packs.ticket import Supply
 from tollgate.runtime.folders import make_folder
-from tollgate.worker.cache.cache import ObjectCache
-from tollgate.worker.cache.loan import Loan
-from tollgate.worker.cache.repository import SharedRepository
-from tollgate.worker.cache.source import Source, confirm, source_in
+from tollgate.worker.cache.cache import ObjectCache, Source, confirm, source_in
+from tollgate.worker.cache.repository import Loan, SharedRepository
 from tollgate.worker.checkout import git_dir as repository
-from tollgate.worker.checkout.git_dir import History
-from tollgate.worker.checkout.leftovers import remove
+from tollgate.worker.checkout.files import remove, to_the_end
+from tollgate.worker.checkout.git_dir import History, show_every_file
 from tollgate.worker.checkout.lfs_content import LfsContent
-from tollgate.worker.checkout.made_base import show_every_file
-from tollgate.worker.checkout.threads import to_the_end
-from tollgate.worker.checkout.tree_settings import Declared, declared_in, limit_urls, read_config
 from tollgate.worker.checkout.trees import Difference, Trees
-from tollgate.worker.checkout.worktree import Memory, WorkTree
+from tollgate.worker.checkout.worktree import Declared, Memory, WorkTree, declared_in, limit_urls, read_config
 
 
-class Places(NamedTuple):
+class CheckoutPaths(NamedTuple):
     workdir: Path
     state: Path
     loans: Path
@@ -57,11 +52,11 @@ class Wanted(NamedTuple):
 class Contents:
     """Writes one checkout, once. A retry makes a new one."""
 
-    def __init__(self, cache: ObjectCache, supply: Supply, places: Places) -> None:
+    def __init__(self, cache: ObjectCache, supply: Supply, places: CheckoutPaths) -> None:
         # One for each repository so far.
         self.loans: list[Loan] = []
-        # For the content that the base lacks. A cache may have it long after its server has dropped it, and
-        # main could then not be cloned.
+        # These ask for the content that the base lacks. A cache may have it long after its server has dropped
+        # it, and main could then not be cloned.
         self.confirmations: list[ConfirmCommit | ConfirmLfs] = []
         self._cache = cache
         self._ticket, self._through_cell = supply

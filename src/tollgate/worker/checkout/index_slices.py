@@ -70,7 +70,7 @@ def set_times(
     entries = _read(index, part)
     paths = [entry[_PATH:].rstrip(b"\0") for entry in entries]
     numbered = enumerate(paths, part[2] + 1)
-    times = [start_ns + number * step_ns + (path in late and delay_ns) for number, path in numbered]
+    times = [start_ns + number * step_ns + (delay_ns if path in late else 0) for number, path in numbered]
     stamps: list[bytes] = []
     for first in range(0, len(paths), BATCH):
         stamps += _set_batch(root, paths[first : first + BATCH], times[first : first + BATCH])

@@ -6,20 +6,18 @@ from functools import partial
 from pathlib import PurePosixPath
 
 from tollgate.git.reader import object_id
-from tollgate.packs import lfs_paths
+from tollgate.packs import declarations
 from tollgate.packs.declarations import batches, lfs_url
 from tollgate.packs.disk import LfsStore
 from tollgate.packs.faults import ServerFault, TooLarge, Unbuildable
 from tollgate.packs.requests import ConfirmLfs, Pointer, Via
 from tollgate.packs.ticket import Fetch
-from tollgate.worker.cache.cache import ObjectCache
-from tollgate.worker.cache.source import source_in
+from tollgate.worker.cache.cache import ObjectCache, source_in
 from tollgate.worker.checkout import git_dir as repository
 from tollgate.worker.checkout import lfs_files
-from tollgate.worker.checkout.threads import to_the_end
-from tollgate.worker.checkout.tree_settings import limit_urls, read_config
+from tollgate.worker.checkout.files import to_the_end
 from tollgate.worker.checkout.trees import Difference, Trees
-from tollgate.worker.checkout.worktree import WorkTree
+from tollgate.worker.checkout.worktree import WorkTree, limit_urls, read_config
 
 
 class LfsContent:
@@ -55,7 +53,7 @@ class LfsContent:
             return
         config = await read_config(work, self._trees, self._tree, ".lfsconfig")
         self._url = lfs_url(config)
-        pointers = await lfs_paths.wanted(work.git, written, config) if written else {}
+        pointers = await declarations.files_to_fill(work.git, written, config) if written else {}
         # The cache may have dropped the content of files that the checkout still has.
         kept = {path: pointer for path, (_, pointer) in memory.lfs_pointers.items()}
         if not (stored := {path: pointers[path].stored for path in sorted(pointers)} | kept):
@@ -104,7 +102,7 @@ class LfsContent:
         rules = {str(folder / ".gitattributes") for path in removed for folder in PurePosixPath(path).parents}
         found = {path: self._trees.entry_at(base, path) for path in (*removed, *rules)}
         git = await self._work.git_with({path: each for path, each in found.items() if each and each.is_file})
-        if pointers := await lfs_paths.wanted(git, removed, config):
+        if pointers := await declarations.files_to_fill(git, removed, config):
             waits = needs_server and lfs_url(config) == self._url
             with contextlib.nullcontext() if waits else contextlib.suppress(ServerFault):
                 await self._fetch(lfs_url(config), {path: each.stored for path, each in pointers.items()})

@@ -10,10 +10,9 @@ from pathlib import Path
 
 from tollgate.git.command import GitFailed, Run, environment
 from tollgate.git.command import git as run_git
-from tollgate.packs.declarations import PointerFile
+from tollgate.packs.declarations import PointerFile, nul_joined, with_attribute
 from tollgate.packs.disk import LfsStore
 from tollgate.packs.faults import Unbuildable
-from tollgate.packs.lfs_paths import joined, with_attribute
 from tollgate.packs.requests import Pointer
 from tollgate.runtime.folders import make_folder
 from tollgate.worker.checkout.verify import opened
@@ -61,7 +60,7 @@ async def fill(git: Run, root: int, pointers: Mapping[str, PointerFile], store: 
         # What an extension makes of bad input is for `verify` to judge.
         smudge = " | ".join(steps) + ("; true" if extensions else "")
         options = ("-c", f"filter.lfs.smudge={smudge}", "-c", "filter.lfs.required=true")
-        await git(*options, "checkout-index", "--index", "-z", "--stdin", stdin=joined(paths))
+        await git(*options, "checkout-index", "--index", "-z", "--stdin", stdin=nul_joined(paths))
 
 
 async def protect_lockable(

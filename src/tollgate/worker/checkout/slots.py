@@ -15,11 +15,12 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from tollgate.worker.checkout.leftovers import clear
+from tollgate.worker.checkout.files import clear
 
 BRANCHES, LEVELS = 4, 6
 SLOTS = BRANCHES**LEVELS
-# Beside the checkout's usual place. It holds a sealed job's root, and what any job writes to its copies.
+# This folder lies beside the checkout's usual place. It holds a sealed job's root, and what any job writes to
+# its copies.
 SCRATCH = "scratch"
 
 

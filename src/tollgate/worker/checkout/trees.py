@@ -9,7 +9,7 @@ from typing import NamedTuple
 from tollgate.git.reader import ObjectReader
 from tollgate.git.trees import Entry, parse_tree
 from tollgate.packs.declarations import parse_pointer
-from tollgate.worker.cache.loan import Loan
+from tollgate.worker.cache.repository import Loan
 
 _ENCODING = sys.getfilesystemencoding()
 KEPT_TREES = 8192

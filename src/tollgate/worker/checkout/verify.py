@@ -17,8 +17,8 @@ from tollgate.git.reader import WrongContent, object_id
 from tollgate.git.trees import EXECUTABLE, Entry
 from tollgate.packs.declarations import POINTER_BYTES
 from tollgate.worker.checkout.clean import Folder
+from tollgate.worker.checkout.files import Recursive
 from tollgate.worker.checkout.index_slices import read_blob
-from tollgate.worker.checkout.recursion import Recursive
 
 PATHS_AT_ONCE = 200
 

@@ -25,14 +25,12 @@ from tollgate.packs.faults import CheckoutFailed, DiskFull, MachineFault, TreeFa
 from tollgate.packs.room import TIGHT_BYTES, free_bytes, is_full, is_nearly_full
 from tollgate.packs.ticket import Supply
 from tollgate.runtime.folders import make_folder
-from tollgate.worker.cache.cache import ObjectCache
-from tollgate.worker.cache.loan import Loan
-from tollgate.worker.cache.source import confirm
-from tollgate.worker.checkout.contents import Contents, Places
-from tollgate.worker.checkout.leftovers import clear, holds_mount, remove
-from tollgate.worker.checkout.made_base import MadeObjects
+from tollgate.worker.cache.cache import ObjectCache, confirm
+from tollgate.worker.cache.repository import Loan
+from tollgate.worker.checkout.contents import CheckoutPaths, Contents
+from tollgate.worker.checkout.files import clear, holds_mount, remove, to_the_end
+from tollgate.worker.checkout.git_dir import MadeObjects
 from tollgate.worker.checkout.slots import SCRATCH, empty_abandoned_slot
-from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.worktree import Memory
 
 log = structlog.get_logger()
@@ -66,7 +64,7 @@ class Workspace:
         self.checkout = self.folder / "checkout"
         self._state = self.folder / "checkout.state"
         self._memory = Memory()
-        # Of the last checkout.
+        # The next three describe the last checkout.
         self._settings: Checkout | None = None
         self._loans: list[Loan] = []
         self._contents: Contents | None = None
@@ -97,7 +95,7 @@ class Workspace:
         account = pwd.getpwnam(user) if user else None
         try:
             async with self._locked() as lock:
-                places = Places(self.checkout, self._state, self._loans_folder, account, lock)
+                places = CheckoutPaths(self.checkout, self._state, self._loans_folder, account, lock)
                 for tries_left in reversed(range(TRIES)):
                     if await self._try(places, supply, last=not tries_left):
                         break
@@ -157,7 +155,7 @@ class Workspace:
         await to_the_end(self.erase)
         if is_full(self.folder):
             await self.cache.give_up_room()
-        # Not before, since the log may be on that disk.
+        # The warning comes last, since the log may be on that disk.
         log.warning("the disk was full, so a checkout was deleted", checkout=str(self.checkout))
         return True
 
@@ -170,7 +168,7 @@ class Workspace:
     async def _fetch(self, supply: Supply) -> None:
         await supply.through_cell(lambda cell: self.cache.ensure(cell, supply.ticket))
 
-    async def _try(self, places: Places, supply: Supply, *, last: bool) -> bool:
+    async def _try(self, places: CheckoutPaths, supply: Supply, *, last: bool) -> bool:
         """Returns False once it has mended something, so that another try may succeed."""
         settings = supply.ticket.checkout
         reused = bool(self._memory.root) and self._settings == settings and not holds_mount(self.checkout)

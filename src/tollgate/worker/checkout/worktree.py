@@ -5,31 +5,33 @@ index that says which files are still good is kept outside it, and the rest is k
 """
 
 import contextlib
+import json
 import os
 import pwd
+import stat
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from tollgate.git.command import GitFailed, Run, environment, git
-from tollgate.git.trees import Entry
-from tollgate.packs.requests import Pointer
+from tollgate.git.trees import SUBMODULE, Entry
+from tollgate.packs.declarations import LIST_CONFIG, parse_config, submodule_names, submodule_urls
+from tollgate.packs.faults import Unbuildable
+from tollgate.packs.requests import Pointer, Via
 from tollgate.runtime.folders import make_folder
 from tollgate.worker.checkout.clean import Folder, Permissions, Plan, Sweep
-from tollgate.worker.checkout.clone_times import IndexedFiles
-from tollgate.worker.checkout.file_times import times_show_edits
+from tollgate.worker.checkout.file_times import IndexedFiles, times_show_edits
+from tollgate.worker.checkout.files import remove, run_recursive, to_the_end
+from tollgate.worker.checkout.git_dir import MadeObjects
 from tollgate.worker.checkout.index_slices import SECOND
-from tollgate.worker.checkout.leftovers import remove
 from tollgate.worker.checkout.lfs_files import CLEAN
-from tollgate.worker.checkout.made_base import MadeObjects
-from tollgate.worker.checkout.recursion import run_recursive
-from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.trees import Trees
 from tollgate.worker.checkout.verify import Verification, opened
 
-# About 10,000 files.
+# An index of this size names about 10,000 files.
 LARGE_INDEX_BYTES = 2**20
 _SETTINGS = {
     "core.fsync": "none",
@@ -38,6 +40,10 @@ _SETTINGS = {
     "checkout.thresholdForParallelism": "1000",
     "filter.lfs.clean": CLEAN,
 }
+
+# This limits the total length of the URLs on the way to a submodule or an LFS server. They must fit in a
+# request's address.
+MOST_URL_BYTES = 1500
 
 
 @dataclass(slots=True)
@@ -55,7 +61,7 @@ class Memory:
     # The files that were filled with LFS content, by path: the id of the pointer's blob, and its object.
     lfs_pointers: dict[str, tuple[bytes, Pointer]] = field(default_factory=dict)
     made: MadeObjects = field(default_factory=MadeObjects)
-    # By path and URL.
+    # Each submodule is known by its path and URL.
     submodules: dict[tuple[str, str], "Memory"] = field(default_factory=dict)
 
 
@@ -132,7 +138,7 @@ class WorkTree:
         # Git counts in whole seconds. It hashes each file whose mtime is in the index's second, and misses
         # what a job does to one within the second of its ctime. Waiting may cost less than either.
         ended_ns = self._disk_time()
-        cost_ns = dated.hashing_ns if written_ns // SECOND == ended_ns // SECOND else dated.looking_ns
+        cost_ns = dated.hashing_ns if written_ns // SECOND == ended_ns // SECOND else dated.stat_ns
         unit_ns = SECOND if -ended_ns % SECOND < cost_ns else 1
         # On many kernels that clock moves in ticks of some milliseconds.
         while (now := self._disk_time()) // unit_ns == ended_ns // unit_ns:
@@ -207,3 +213,42 @@ class WorkTree:
     def give_away(self, path: Path) -> None:
         if self._account:
             os.chown(path, self._account.pw_uid, self._account.pw_gid, follow_symlinks=False)
+
+
+class Declared(NamedTuple):
+    """What one tree says of a submodule."""
+
+    name: str
+    url: str
+    commit: str
+
+
+def declared_in(trees: Trees, tree: bytes, gitmodules: Mapping[str, str]) -> dict[str, Declared]:
+    """Returns the tree's submodules, by path.
+
+    One that `.gitmodules` does not name, or says not to update, stays empty, as in a clone.
+    """
+    urls = submodule_urls(gitmodules)
+    return {
+        path: Declared(name, urls[path], entry.id.hex())
+        for path, name in sorted(submodule_names(gitmodules).items())
+        if (entry := trees.entry_at(tree, path)) and entry.mode == SUBMODULE
+    }
+
+
+async def read_config(work: WorkTree, trees: Trees, tree: bytes, name: str) -> dict[str, str]:
+    """Git too ignores a link in its place."""
+    if not (entry := trees.entries(tree).get(name)) or not stat.S_ISREG(entry.mode):
+        return {}
+    try:
+        listing = await work.git(*LIST_CONFIG, "--file", "-", stdin=trees.blob(entry.id))
+    except GitFailed as error:
+        if "bad config" in str(error):
+            raise Unbuildable(f"{name}: {error}") from None
+        raise
+    return parse_config(listing)
+
+
+def limit_urls(urls: Via) -> None:
+    if len(json.dumps(urls)) > MOST_URL_BYTES or not "".join(urls).isprintable():
+        raise Unbuildable(f"its URLs must be printable, and take at most {MOST_URL_BYTES} bytes together")

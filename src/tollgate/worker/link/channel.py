@@ -14,7 +14,7 @@ from tollgate.protocol.messages import Message
 T = TypeVar("T")
 NUMBER = struct.Struct("i")
 MOST_NAME_BYTES = 256
-# Until a cell has said what it is.
+# This lease holds until a cell has named the real one.
 FIRST_LEASE_SECONDS = 10.0
 
 
@@ -30,16 +30,16 @@ class Detached(Message, frozen=True):
 
 
 class Ping(Message, frozen=True):
-    """From the switchboard. The process sends it back."""
+    """The switchboard sends this to see whether a process is alive. The process sends it back."""
 
 
-class Door:
+class Rendezvous:
     """Passes new channels to the switchboard. Make it before forking: it has no name for a job to find."""
 
     def __init__(self) -> None:
         self.inside, self._outside = socket.socketpair(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
 
-    def knock(self, name: str) -> socket.socket:
+    def connect(self, name: str) -> socket.socket:
         """Raises `OSError` if too many are waiting already."""
         ours, theirs = socket.socketpair()
         with theirs, ours:
@@ -72,7 +72,7 @@ class Channel:
             self._writer.write(NUMBER.pack(len(data)) + data)
 
     async def messages(self, decoder: msgspec.msgpack.Decoder[T]) -> AsyncIterator[T]:
-        """Until either end closes it."""
+        """Yields each message, until either end closes the channel."""
         with contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
             while True:
                 (size,) = NUMBER.unpack(await self._reader.readexactly(NUMBER.size))

@@ -13,7 +13,7 @@ from tollgate.protocol.connection import BEATS_PER_LEASE, SILENT_BEATS
 from tollgate.protocol.messages import Forward, Gone, Message, NameTaken, Report
 from tollgate.runtime.tasks import Background, race
 from tollgate.runtime.tokens import Tokens
-from tollgate.worker.link.channel import Attached, Channel, Detached, Door, Ping
+from tollgate.worker.link.channel import Attached, Channel, Detached, Ping, Rendezvous
 from tollgate.worker.link.uplink import Uplink
 
 _news = msgspec.msgpack.Decoder(Report | Gone | Ping)
@@ -27,16 +27,21 @@ class Process:
     name: str
     channel: Channel
     workers: set[str] = field(default_factory=set)
-    # Those that hold a shard, or have had an order since they last reported.
+    # These workers hold a shard, or have had a command since they last reported.
     busy: set[str] = field(default_factory=set)
     unanswered_beats: int = 0
 
 
 class Switchboard:
     def __init__(
-        self, door: Door, machine: str, cells: Sequence[str], session: aiohttp.ClientSession, tokens: Tokens
+        self,
+        rendezvous: Rendezvous,
+        machine: str,
+        cells: Sequence[str],
+        session: aiohttp.ClientSession,
+        tokens: Tokens,
     ) -> None:
-        self._door = door
+        self._rendezvous = rendezvous
         self._uplink = Uplink(self, machine, cells, session, tokens)
         self._attached: Attached | None = None
         self._processes: dict[str, Process] = {}
@@ -86,17 +91,17 @@ class Switchboard:
             process.channel.send(message)
 
     async def _admit(self) -> None:
-        loop, knocked = asyncio.get_running_loop(), asyncio.Event()
-        loop.add_reader(self._door.inside, knocked.set)
+        loop, has_caller = asyncio.get_running_loop(), asyncio.Event()
+        loop.add_reader(self._rendezvous.inside, has_caller.set)
         try:
             while True:
-                await knocked.wait()
-                knocked.clear()
+                await has_caller.wait()
+                has_caller.clear()
                 with contextlib.suppress(BlockingIOError):
-                    name, end = self._door.admit()
+                    name, end = self._rendezvous.admit()
                     self._enrol(Process(name, await Channel.over(end)))
         finally:
-            loop.remove_reader(self._door.inside)
+            loop.remove_reader(self._rendezvous.inside)
 
     def _enrol(self, process: Process) -> None:
         # What its last channel still holds is out of date.

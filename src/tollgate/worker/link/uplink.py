@@ -12,18 +12,18 @@ import msgspec
 import structlog
 
 from tollgate.base.errors import TollgateError
-from tollgate.protocol.cell_status import cell_status
 from tollgate.protocol.connection import (
     BEATS_PER_LEASE,
     LINK_ERRORS,
     Connection,
+    cell_status,
     describe,
+    greet_cell,
     hang_up,
     jittered,
     patience,
     silence_seconds,
 )
-from tollgate.protocol.greeting import greet_cell
 from tollgate.protocol.messages import MACHINE_PATH, Ailing, Forward, Gone, NameTaken, Report
 from tollgate.protocol.version import OtherProtocol
 from tollgate.runtime.tasks import race
@@ -70,7 +70,7 @@ class Uplink:
         self._session = session
         self._tokens = tokens
         self._current: tuple[str, Connection] | None = None
-        # To the first of `_cells`, opened before the last link was given up.
+        # This leads to the first of `_cells`. It was opened before the last link was given up.
         self._next_socket: aiohttp.ClientWebSocketResponse | None = None
         self._cell_ails = asyncio.Event()
         self._welcomed = False

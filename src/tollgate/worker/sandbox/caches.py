@@ -1,7 +1,7 @@
 """Keeps the tools' caches from one job to the next, as far as they go by content.
 
 In one that goes by name, a change could pass on what another has put there. So a cache is either shared, or
-lent to one job at a time and weeded first. All else in the home ends with the job. See journal/job-caches.md.
+lent to one job at a time and pruned first. All else in the home ends with the job. See journal/job-caches.md.
 """
 
 import contextlib
@@ -14,47 +14,48 @@ from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-from tollgate.worker.checkout.leftovers import remove
-from tollgate.worker.sandbox import weeding
+from tollgate.worker.checkout.files import remove
+from tollgate.worker.sandbox import pruning
 from tollgate.worker.sandbox.mounts import Access, Mounts
 from tollgate.worker.sandbox.programs import links_to
 
 
 class Cache(NamedTuple):
     name: str
-    # Its usual place in the home.
+    # This is its usual place in the home.
     place: str
     # The variables that move it, each with the rest of its path. The first that is set counts.
     moved_by: tuple[str, ...] = ()
-    # For one that is lent. See `weeding`.
-    weed: Callable[[Path, Path], None] | None = None
+    # A cache that has this function is lent, not shared. See `pruning`.
+    prune: Callable[[Path, Path], None] | None = None
 
 
-def _usual(name: str, *moved_by: str, weed: Callable[[Path, Path], None] | None = None) -> Cache:
-    return Cache(name, f".cache/{name}", (*moved_by, f"XDG_CACHE_HOME/{name}"), weed)
+def _usual(name: str, *moved_by: str, prune: Callable[[Path, Path], None] | None = None) -> Cache:
+    return Cache(name, f".cache/{name}", (*moved_by, f"XDG_CACHE_HOME/{name}"), prune)
 
 
 CACHES = (
     _usual("go-build", "GOCACHE"),
     Cache("go-modules", "go/pkg", ("GOMODCACHE", "GOPATH/pkg")),
-    Cache("cargo-registry", ".cargo/registry", ("CARGO_HOME/registry",), weeding.cargo),
+    Cache("cargo-registry", ".cargo/registry", ("CARGO_HOME/registry",), pruning.cargo),
     Cache("cargo-git", ".cargo/git", ("CARGO_HOME/git",)),
     _usual("ccache", "CCACHE_DIR"),
-    _usual("sccache", "SCCACHE_DIR"),
     _usual("bazel"),
     _usual("bazelisk", "BAZELISK_HOME"),
     Cache("maven-wrapper", ".m2/wrapper"),
     Cache("gradle-wrapper", ".gradle/wrapper", ("GRADLE_USER_HOME/wrapper",)),
     Cache("pnpm", ".local/share/pnpm/store", ("PNPM_HOME/store", "XDG_DATA_HOME/pnpm/store")),
-    Cache("npm", ".npm", ("npm_config_cache", "NPM_CONFIG_CACHE"), weeding.npm),
-    Cache("maven", ".m2/repository", (), weeding.maven),
-    _usual("pip", "PIP_CACHE_DIR", weed=weeding.pip),
-    _usual("uv", "UV_CACHE_DIR", weed=weeding.uv),
+    Cache("npm", ".npm", ("npm_config_cache", "NPM_CONFIG_CACHE"), pruning.npm),
+    Cache("maven", ".m2/repository", (), pruning.maven),
+    _usual("pip", "PIP_CACHE_DIR", prune=pruning.pip),
+    _usual("uv", "UV_CACHE_DIR", prune=pruning.uv),
     # Gradle asks for a lock through a port, which a neighbour's network does not reach.
-    Cache("gradle", ".gradle/caches", ("GRADLE_USER_HOME/caches",), weeding.gradle),
+    Cache("gradle", ".gradle/caches", ("GRADLE_USER_HOME/caches",), pruning.gradle),
+    # Each job starts a server of its own, and sccache allows a folder only one at a time.
+    _usual("sccache", "SCCACHE_DIR", prune=pruning.keep_all),
 )
 # A tool chooses these if they exist, or few use them. So they are shared only if the machine has them.
-IF_PRESENT = (".ccache", ".yarn/berry/cache", ".bun/install/cache")
+IF_PRESENT = (".ccache", ".yarn/berry/cache")
 # A tool finds its daemons there. One of the machine's would build outside the sandbox.
 _DAEMONS = (
     Cache("gradle", ".gradle/daemon", ("GRADLE_USER_HOME/daemon",)),
@@ -65,6 +66,12 @@ _DAEMONS = (
 CARGO_LOCKS = (".package-cache", ".package-cache-mutate")
 # The jobs of the account's own repository may have left its sources and outputs there.
 _WITH_OUTPUTS = (".cache", ".ivy2/cache", ".nuget/packages")
+
+
+def compilers_settings(environment: Mapping[str, str]) -> dict[str, str]:
+    """In their direct mode, ccache and sccache miss a new header that hides one further down the path."""
+    settings = {"CCACHE_DIRECT": ("CCACHE_NODIRECT", "1"), "SCCACHE_DIRECT": ("SCCACHE_DIRECT", "false")}
+    return dict(setting for choice, setting in settings.items() if choice not in environment)
 
 
 def account_store() -> Path:
@@ -113,12 +120,12 @@ class JobCaches:
                         fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
                         held.push(attempt.pop_all())
                         break
+                _drop_unfinished_layers(loan)
                 for cache in CACHES:
-                    if cache.weed:
+                    if cache.prune:
                         for files in loan.glob(f"{cache.name}-*/files"):
-                            cache.weed(files, checkout)
+                            cache.prune(files, checkout)
                 self._loan = loan
-                _clear_overlays_work(loan)
                 held.callback(_clear_overlays_work, loan)
             yield
 
@@ -131,8 +138,9 @@ class JobCaches:
             self._as_job("mkdir", [home / ".cache"])
             self._share(mounts, "all", _place(Cache("all", ".cache", ("XDG_CACHE_HOME",)), home, environment))
             self._share(mounts, "all-in-home", home / ".cache")
-        for name in _WITH_OUTPUTS[whole_cache_folder:] if is_foreign else ():
-            if (home / name).is_dir():
+        for name in _WITH_OUTPUTS if is_foreign else ():
+            is_shared_whole = whole_cache_folder and name == ".cache"
+            if (home / name).is_dir() and not is_shared_whole:
                 mounts.keep(home / name, Access.FRESH, always=True)
         for cache in CACHES:
             # Java finds the home by the account's entry, whatever HOME says.
@@ -140,7 +148,7 @@ class JobCaches:
                 filter(os.path.isdir, self._homes) if cache.name.startswith(("maven", "gradle")) else [home]
             )
             for number, path in enumerate(dict.fromkeys(_place(cache, each, environment) for each in homes)):
-                if cache.weed:
+                if cache.prune:
                     self._lend(mounts, f"{cache.name}-{number}", path)
                 else:
                     self._share(mounts, f"{cache.name}-{number}", path)
@@ -181,7 +189,10 @@ class JobCaches:
                 mounts.keep(cargo_home / name, Access.SWAPPED, stand_in)
 
     def _may_write_machines(self, path: Path) -> bool:
-        """Not if a job could point a link on the way there at a folder that must stay protected."""
+        """Whether the job may write the machine's own cache at that path.
+
+        It may not if it could point a link on the way there at a folder that must stay protected.
+        """
         if self._own_store or not os.path.isdir(path) or path.resolve() in self._homes:  # noqa: PTH112
             return False
         return all(
@@ -190,7 +201,7 @@ class JobCaches:
         )
 
     def _made(self, path: Path, *, is_file: bool = False) -> Path | None:
-        """In the store, for the job's account. None if it can't be made."""
+        """Makes a path in the store, for the job's account. None if it can't be made."""
         with contextlib.suppress(OSError):
             if not path.exists():
                 path.parent.mkdir(parents=True, exist_ok=True)
@@ -204,12 +215,19 @@ class JobCaches:
         return None
 
     def _as_job(self, command: str, paths: list[Path]) -> None:
-        """As that account, since its jobs may have left links there."""
+        """Makes the missing paths as the job's account, since its jobs may have left links there."""
         if missing := [path for path in paths if not os.path.lexists(path)]:
             group = pwd.getpwnam(self._user).pw_gid if self._user else None
             subprocess.run(
                 [command, *missing], user=self._user, group=group, capture_output=True, check=False
             )
+
+
+def _drop_unfinished_layers(loan: Path) -> None:
+    """An overlay that was never cleared away may have met a crash, and it had synced none of its files."""
+    for work in list(loan.glob("*/work")):
+        remove(work.with_name("files"))
+        remove(work)
 
 
 def _clear_overlays_work(loan: Path) -> None:

@@ -8,11 +8,11 @@ from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from tollgate.base.config import Job
-from tollgate.base.confinement import Confinement
+from tollgate.protocol.messages import Confinement
 from tollgate.runtime.logins import login_secrets
-from tollgate.worker.sandbox.job_secrets import SHORTEST_SECRET, assignments_in, is_secret
 from tollgate.worker.sandbox.mounts import Access, Mounts
-from tollgate.worker.sandbox.secret_files import files_of_secrets
+from tollgate.worker.secrets.files import files_of_secrets, is_within
+from tollgate.worker.secrets.variables import SHORTEST_SECRET, assignments_in, is_secret
 
 # Services keep their sockets there, and container engines their secrets.
 RUN = Path("/run")
@@ -20,14 +20,14 @@ NAME_SERVERS = Path("/etc/resolv.conf")
 
 
 class Confined:
-    """For one job. `shown` are the paths that the worker lists for all others."""
+    """What one job of a try is denied. `shown` are the paths that the worker lists for all others."""
 
     def __init__(self, confinement: Confinement, job: Job, shown: Iterable[Path]) -> None:
         self._named, self._job, self.ports = confinement, job, confinement.ports
         self._is_public = confinement.is_command_public
         self._listed = {*confinement.listed, *job.secrets}
         self._for_others = [Path(os.path.realpath(path)) for path in shown]
-        self.shown = [path for path in map(Path, confinement.show) if _is_within(path, self._for_others)]
+        self.shown = [path for path in map(Path, confinement.show) if is_within(path, self._for_others)]
 
     @property
     def refusal(self) -> str | None:
@@ -51,10 +51,10 @@ class Confined:
         return command
 
     def notes(self, variables: Mapping[str, str]) -> Iterator[str]:
-        """For the top of its log, since a job that lacks something seldom says so."""
+        """Yields lines for the top of the job's log, since a job that lacks something seldom says so."""
         if withheld := sorted(variables.keys() - self.environment(variables).keys()):
             yield f"a try does not get the secret variables {', '.join(withheld)}"
-        if hidden := [str(path) for path in self._for_others if not _is_within(path, self.shown)]:
+        if hidden := [str(path) for path in self._for_others if not is_within(path, self.shown)]:
             yield f"a try does not get the listed paths {', '.join(hidden)}"
         for path in {*map(Path, self._named.show)}.difference(self.shown):
             yield f"tries.show names {path}, but this worker does not list that for any job"
@@ -66,14 +66,14 @@ class Confined:
         return name not in self._named.secrets and (is_secret(name, self._listed) or _has_login(value))
 
     def sockets(self, found: Iterable[Path]) -> set[Path]:
-        """Those that it may reach."""
-        return {path for path in found if _is_within(path, self.shown)}
+        """Returns the sockets that the try may reach."""
+        return {path for path in found if is_within(path, self.shown)}
 
     def withhold_paths(self, mounts: Mounts, sockets: Iterable[Path]) -> None:
         """Call it before any path is allowed. A listed folder is empty, so a lock in it still works."""
         mounts.allow(Access.SCRATCH, [RUN])
         on_path = map(Path, os.environ.get("PATH", "").split(os.pathsep))
-        mounts.allow(Access.READ, [path for path in (NAME_SERVERS, *on_path) if _is_within(path, [RUN])])
+        mounts.allow(Access.READ, [path for path in (NAME_SERVERS, *on_path) if is_within(path, [RUN])])
         mounts.allow(Access.FRESH, self._for_others)
         mounts.disconnect({*sockets} - self.sockets(sockets))
 
@@ -82,13 +82,8 @@ class Confined:
         files = files_of_secrets(self._job, variables, self._listed)
         named = (Path(os.environ.get(name, "")) for name in self._named.secrets)
         allowed = [path for path in named if path.is_absolute()]
-        mounts.allow(Access.SCRATCH, (f for f in files if f.is_absolute() and not _is_within(f, allowed)))
+        mounts.allow(Access.SCRATCH, (f for f in files if f.is_absolute() and not is_within(f, allowed)))
 
 
 def _has_login(text: str) -> bool:
     return any(any(login_secrets(word)) for word in text.split())
-
-
-def _is_within(path: Path, folders: Iterable[Path]) -> bool:
-    real = Path(os.path.realpath(path))
-    return any(real.is_relative_to(os.path.realpath(folder)) for folder in folders)

@@ -1,7 +1,7 @@
 """Finds the socket files that the machine's services make, or make anew, while a job runs.
 
 A copy of a folder does not pass a socket on, and a mount keeps the one that it was given. So each new one is
-judged as at the job's start, and then goes to `grafting`. See journal/sealed-jobs.md.
+judged as at the job's start, and the reaper then mounts it. See journal/sealed-jobs.md.
 """
 
 import asyncio
@@ -13,16 +13,16 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from tollgate.packs.faults import MachineFault
-from tollgate.worker.sandbox.grafting import Graft
+from tollgate.worker.reaper.namespaces import SocketMount
+from tollgate.worker.reaper.network import POLL_SECONDS
+from tollgate.worker.reaper.services import socket_files, socket_files_stamp
 from tollgate.worker.sandbox.mounts import Mounts
-from tollgate.worker.sandbox.network import LOOK_SECONDS
-from tollgate.worker.sandbox.services import socket_files, socket_files_stamp
 
 # By path: the device, the inode and its time, since a socket that is made anew may get the same number.
 Found = dict[Path, tuple[int, int, int]]
 # A server may link its socket into place a moment after it has begun to listen.
 SEARCHES_PER_CHANGE = 3
-# What one job's looks may cost, on a machine that makes sockets all the time.
+# What one job's polls may cost, on a machine that makes sockets all the time.
 MOST_OF_A_CORE = 0.05
 
 
@@ -51,7 +51,7 @@ class _Survey:
                 if self._searches_left:
                     self._searches_left -= 1
                     self._found = identified(socket_files())
-                self._next_at = time.monotonic() + LOOK_SECONDS
+                self._next_at = time.monotonic() + POLL_SECONDS
             return self._found
 
 
@@ -63,30 +63,31 @@ class LateSockets:
         """The job's `mounts` were made for the `first`. `anew` gives those that it would get now."""
         self._known, self._mounts, self._anew = first, mounts, anew
 
-    async def keep_passing_on(self, graft: Callable[[Graft], None]) -> None:
-        rest_seconds = LOOK_SECONDS
+    async def keep_passing_on(self, mount_socket: Callable[[SocketMount], None]) -> None:
+        rest_seconds = POLL_SECONDS
         while True:
             await asyncio.sleep(rest_seconds)
-            # The next look tries again. Meanwhile nothing new is shown.
+            # The next poll tries again. Meanwhile nothing new is shown.
             with contextlib.suppress(OSError, MachineFault):
-                grafts, cpu_seconds = await asyncio.to_thread(self._look)
-                for each in grafts:
-                    graft(each)
-                rest_seconds = max(LOOK_SECONDS, cpu_seconds / MOST_OF_A_CORE)
+                socket_mounts, cpu_seconds = await asyncio.to_thread(self._poll)
+                for each in socket_mounts:
+                    mount_socket(each)
+                rest_seconds = max(POLL_SECONDS, cpu_seconds / MOST_OF_A_CORE)
 
-    def _look(self) -> tuple[list[Graft], float]:
+    def _poll(self) -> tuple[list[SocketMount], float]:
         began, present = time.thread_time(), _survey.present()
-        grafts = self._grafts({path for path, _ in present.items() - self._known.items()})
+        socket_mounts = self._socket_mounts({path for path, _ in present.items() - self._known.items()})
         self._known |= present
-        return grafts, time.thread_time() - began
+        return socket_mounts, time.thread_time() - began
 
-    def _grafts(self, new: set[Path]) -> list[Graft]:
+    def _socket_mounts(self, new: set[Path]) -> list[SocketMount]:
         if not new:
             return []
-        shown, grafts = self._anew(new).sockets_in_reach(), set[Graft]()
+        shown, socket_mounts = self._anew(new).sockets_in_reach(), set[SocketMount]()
         for path in new:
             if (real := os.path.realpath(path)) in shown:
-                grafts.add(Graft(real))
+                socket_mounts.add(SocketMount(real))
                 if path.is_symlink():
-                    grafts.add(Graft(os.path.join(os.path.realpath(path.parent), path.name), real))  # noqa: PTH118
-        return [each for each in sorted(grafts) if not self._mounts.is_in_machines_folder(each.path)]
+                    link = os.path.join(os.path.realpath(path.parent), path.name)  # noqa: PTH118
+                    socket_mounts.add(SocketMount(link, real))
+        return [each for each in sorted(socket_mounts) if not self._mounts.is_in_machines_folder(each.path)]

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from enum import Enum
 from pathlib import Path
 
-from tollgate.worker.sandbox.mounter import Step
+from tollgate.worker.reaper.mounter import Step
 
 
 class Access(Enum):
@@ -29,8 +29,8 @@ class Access(Enum):
     LAYERED = "layer"
     # The job may write it, but what it writes ends with it.
     COPY = "copy"
-    # Like `COPY`, of a folder that the job's account can't write. A write is then refused as in a clone, and
-    # not as on a read-only disk. The account's own folders in it need a `COPY` each.
+    # This is `COPY` for a folder that the job's account can't write. A write is then refused as in a clone,
+    # and not as on a read-only disk. The account's own folders in it need a `COPY` each.
     FOREIGN = "foreign"
     READ = "read"
     WRITE = "write"
@@ -56,7 +56,7 @@ class Mounts:
         self._mount_points = mount_points
         self._with_mounts = {each for path in mount_points for each in _parents(path)}
         self._disk = disk
-        # As text, since this is done for every job and `Path` is slow.
+        # Paths are kept as text, since this is done for every job and `Path` is slow.
         self._access: dict[str, Access] = {}
         self._files: set[str] = set()
         self._links: dict[str, str] = {}
@@ -82,7 +82,10 @@ class Mounts:
         self._access |= dict.fromkeys(self._existing(paths), access)
 
     def guard(self, paths: Iterable[Path]) -> None:
-        """Like `COPY`, for those that the job could otherwise write. It never shows what is hidden."""
+        """Gives the job a `COPY` of those paths that it could otherwise write.
+
+        It never shows what is hidden.
+        """
         self._guarded.update(self._existing(paths))
 
     def exempt(self, paths: Iterable[Path]) -> None:
@@ -96,8 +99,10 @@ class Mounts:
         """
         list(self._existing([path]))
         self._kept[real := os.path.realpath(path)] = access
-        self._stand_ins |= {real: str(stand_in)} if stand_in else {}
-        self._never_shared.update([real] if always else [])
+        if stand_in:
+            self._stand_ins[real] = str(stand_in)
+        if always:
+            self._never_shared.add(real)
 
     def connect(self, sockets: Iterable[Path]) -> None:
         """Keeps those that are not hidden in reach. A socket refuses whoever comes through a copy."""
@@ -136,15 +141,18 @@ class Mounts:
         self._root, self._elsewhere = folder, elsewhere
 
     def by_default(self, access: Access, paths: Iterable[Path]) -> None:
-        """With an own root, for those that no call of `allow` or `guard` covers."""
+        """Sets the access to paths that no call of `allow` or `guard` covers, in a job with its own root."""
         self._defaults |= dict.fromkeys(self._existing(paths), access)
 
     def temporary(self, access: Access, folders: Iterable[Path]) -> None:
-        """With an own root. Only allowing one of these themselves shares it, and the others in it."""
+        """Marks the temporary folders of a job that has its own root.
+
+        Only allowing one of these themselves shares it, and the others in it.
+        """
         self._temporary |= dict.fromkeys(self._existing(folders), access)
 
     def steps(self) -> list[Step]:
-        """For `namespaces.furnish`."""
+        """Returns the steps that `namespaces.set_up_sandbox` carries out."""
         self._settle()
         access = {path: self._access[path] for path in sorted(self._access, key=lambda path: path.split("/"))}
         around = {path: self._access_around(path) for path in access}
@@ -194,7 +202,8 @@ class Mounts:
             with contextlib.suppress(OSError):
                 is_folder = stat.S_ISDIR(path.stat().st_mode)
                 if (real := os.path.realpath(path)) != "/":
-                    self._files.update([] if is_folder else [real])
+                    if not is_folder:
+                        self._files.add(real)
                     yield real
 
     def _access_to(self, path: str) -> Access:

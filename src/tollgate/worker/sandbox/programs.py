@@ -27,9 +27,11 @@ _STARTED_AT_LOGIN = (
 def own_programs(bwrap: str) -> set[Path]:
     """The gate's code, whichever account its jobs run as."""
     paths = [Path(tollgate.__file__).parents[1]]
-    paths += [Path(sys.prefix)] if sys.prefix != sys.base_prefix else []
+    if sys.prefix != sys.base_prefix:
+        paths.append(Path(sys.prefix))
     # Each mount slows a job's start, and only root can write the system's own programs.
-    paths += [] if bwrap.startswith("/usr/") else [Path(bwrap)]
+    if not bwrap.startswith("/usr/"):
+        paths.append(Path(bwrap))
     return set(paths)
 
 

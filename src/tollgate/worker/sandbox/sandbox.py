@@ -21,11 +21,12 @@ import structlog
 from msgspec import Struct
 
 import tollgate
-from tollgate.base.config import CONFIG_FILE, Job, load_config
-from tollgate.base.confinement import Confinement
+from tollgate.base.config import CONFIG_FILE, Job
+from tollgate.base.config_file import load_config
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE, Tenant
 from tollgate.packs.faults import MachineFault
+from tollgate.protocol.messages import Confinement
 from tollgate.runtime.logins import login_secrets
 from tollgate.runtime.private_paths import (
     declare_private,
@@ -35,41 +36,44 @@ from tollgate.runtime.private_paths import (
     remember_private,
     token_folders,
 )
-from tollgate.worker.checkout.leftovers import clear, remove
+from tollgate.worker.checkout.files import clear, remove, to_the_end
 from tollgate.worker.checkout.slots import SCRATCH, Slot, close_to_others
-from tollgate.worker.checkout.threads import to_the_end
+from tollgate.worker.reaper.host_lock import HOST_LOCK_VARIABLE, host_id, lock_path
+from tollgate.worker.reaper.mounter import Step
+from tollgate.worker.reaper.namespaces import line_to_init, next_sender, set_up_sandbox
+from tollgate.worker.reaper.services import socket_files
 from tollgate.worker.sandbox.caches import JobCaches, account_store
 from tollgate.worker.sandbox.confined import Confined
-from tollgate.worker.sandbox.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
-from tollgate.worker.sandbox.gate_secrets import gate_secrets, holds_any
-from tollgate.worker.sandbox.home import give_own_home, home_of, homes_of, require_separate_homes
-from tollgate.worker.sandbox.host_lock import HOST_LOCK_VARIABLE, host_id, lock_path
 from tollgate.worker.sandbox.isolation import (
+    ENGINE_SOCKETS,
     WITHOUT_ISOLATION,
     Isolation,
     bubblewrap_command,
-    find_bubblewrap,
-    root_capabilities,
-)
-from tollgate.worker.sandbox.job_secrets import is_anothers
-from tollgate.worker.sandbox.late_sockets import LateSockets, identified
-from tollgate.worker.sandbox.mounter import Step
-from tollgate.worker.sandbox.mounts import Access, Mounts
-from tollgate.worker.sandbox.namespaces import furnish, greeter, line_to_init
-from tollgate.worker.sandbox.own_root import JOB_FOLDER, give_own_root, mount_points
-from tollgate.worker.sandbox.programs import account_programs, links_to, own_programs, unshare_own_files
-from tollgate.worker.sandbox.registry_logins import settings_without_logins
-from tollgate.worker.sandbox.sealing import (
-    ENGINE_SOCKETS,
     engine_in_reach,
     engine_sockets,
+    find_bubblewrap,
+    root_capabilities,
     why_unsealed,
 )
-from tollgate.worker.sandbox.services import socket_files
+from tollgate.worker.sandbox.late_sockets import LateSockets, identified
+from tollgate.worker.sandbox.mounts import Access, Mounts
+from tollgate.worker.sandbox.own_folders import (
+    JOB_FOLDER,
+    give_own_home,
+    give_own_root,
+    home_of,
+    homes_of,
+    mount_points,
+    require_separate_homes,
+)
+from tollgate.worker.sandbox.programs import account_programs, links_to, own_programs, unshare_own_files
+from tollgate.worker.secrets.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
+from tollgate.worker.secrets.registry_logins import settings_without_logins
+from tollgate.worker.secrets.variables import gate_secrets, holds_any, is_anothers
 
 log = structlog.get_logger()
 
-# In the scratch folder.
+# A sealed job's root has this name in the scratch folder.
 ROOT = "root"
 OWN_FOLDER = re.compile(r"XDG_(\w+_HOME|RUNTIME_DIR)")
 
@@ -89,12 +93,12 @@ class Launch(Struct, frozen=True):
     # Whether what the job writes at a path ends with it.
     is_own: Callable[[Path], bool] = lambda _: False
     late_sockets: LateSockets | None = None
-    # For a try: the only ports of the machine that it may reach.
+    # A try may reach only these ports of the machine.
     only_ports: tuple[int, ...] | None = None
 
 
 class Sandbox:
-    """For the jobs of the workers that keep their data in `dir`."""
+    """Isolates the jobs of the workers that keep their data in `dir`."""
 
     def __init__(self, isolation: Isolation, dir: Path, tokens_dir: Path) -> None:
         self.user = isolation.user
@@ -145,7 +149,10 @@ class Sandbox:
         return why_unsealed(self._isolation)
 
     def gives_own_root(self, *, sealed: bool) -> bool:
-        """To a job that asks for a seal, or does not. That needs no network of its own."""
+        """Whether a job gets a root of its own, given whether it asks for a seal.
+
+        That needs no network of its own.
+        """
         return sealed and self._isolation.enabled and not self._has_engine
 
     def keeps_files(self, *, sealed: bool) -> bool:
@@ -185,7 +192,7 @@ class Sandbox:
         if why is not None:
             raise TollgateError(
                 f"can't isolate jobs on this machine ({why}). Allow user"
-                f" namespaces, as docs/isolation.md describes. {WITHOUT_ISOLATION}"
+                f" namespaces, as docs/reference/isolation.md describes. {WITHOUT_ISOLATION}"
             )
 
     def secrets(self, command: str = "") -> set[str]:
@@ -199,7 +206,7 @@ class Sandbox:
         }
 
     def _gates_secrets(self) -> set[str]:
-        """Of all the account's gates."""
+        """The secrets of all the account's gates."""
         return self._first_secrets.union(*map(gate_secrets, {self._tokens_dir, *token_folders()}))
 
     def environment(self) -> dict[str, str]:
@@ -373,7 +380,7 @@ def _why_no_start(launcher: list[str], steps: list[Step]) -> str | None:
         with ours, theirs:
             job = subprocess.Popen([*launcher, "true"], stdin=theirs.fileno(), stderr=errors)
             theirs.close()
-            if steps and (init := greeter(ours)) and furnish(init, steps, errors.fileno()):
+            if steps and (init := next_sender(ours)) and set_up_sandbox(init, steps, errors.fileno()):
                 ours.send(b"\n")
         if not job.wait():
             return None

@@ -21,7 +21,7 @@ LINE_SECONDS, SLOW_LINE_SECONDS, ALLOWANCE_SECONDS = 0.25, 0.001, 1.0
 # Colours, the choice of a character set, and links.
 COLOUR = re.compile(r"\x1b(\[[0-9;:]*m|\(B|\][^\x07\x1b]*(\x07|\x1b\\))")
 CURSOR_MOVE = re.compile(r"\x1b\[[0-9;?]*[A-Za-z]")
-# As TAP marks a test that may fail.
+# This is how TAP marks a test that may fail.
 TOLERATED = re.compile(r"\s# TODO\b", re.IGNORECASE)
 # With this line, any job can confirm a test that it was asked for.
 PASSED_LINE = "[tollgate] PASSED "
@@ -74,7 +74,8 @@ class FailureWatch:
         self.quarantined = QuarantinedResults(quarantined)
         # A quarantined test was probably excused, so it is the `broken_test` only if no other is named.
         self._has_named_another = False
-        # By test that it was asked for: whether that has passed. One failure outweighs any passes.
+        # This says of each test that the job was asked for whether it has passed. One failure outweighs any
+        # passes.
         self._asked: dict[str, bool | None] = dict.fromkeys(focus.tests if focus else ())
 
     @property

@@ -14,12 +14,11 @@ from typing import NamedTuple
 
 from tollgate.base.config import Job
 from tollgate.protocol.connection import BEATS_PER_LEASE
-from tollgate.runtime.memory_file import open_memory_file
-from tollgate.runtime.pipes import for_transport
+from tollgate.runtime.descriptors import for_transport, open_memory_file
 from tollgate.runtime.tasks import race
-from tollgate.worker.sandbox.grafting import Graft
+from tollgate.worker.reaper import reaper
+from tollgate.worker.reaper.namespaces import SocketMount
 from tollgate.worker.sandbox.sandbox import Launch
-from tollgate.worker.shell import reaper
 
 
 class _Reaper(NamedTuple):
@@ -34,7 +33,7 @@ def _zipped_program() -> bytes:
     with zipfile.ZipFile(archive, "w") as program:
         program.writestr("__main__.py", script.read_bytes())
         for module in (
-            *root.glob("tollgate/worker/sandbox/*.py"),
+            *root.glob("tollgate/worker/reaper/*.py"),
             *(each / "__init__.py" for each in script.parents[1:3]),
         ):
             program.writestr(str(module.relative_to(root)), module.read_bytes())
@@ -84,7 +83,7 @@ class JobProcess:
         self, launch: Launch, check: str, job: Job, env: dict[str, str], output: int, *, mark: int
     ) -> None:
         """Runs `job` as `launch` says, if `check` passes in its shell."""
-        order = {
+        job_spec = {
             "launcher": launch.launcher,
             "steps": launch.steps,
             "mark": mark,
@@ -102,11 +101,11 @@ class JobProcess:
             socket.send_fds(self._reaper.line, [reaper.RUN], [read_end, output])
         loop = asyncio.get_running_loop()
         transport, _ = await loop.connect_write_pipe(asyncio.Protocol, for_transport(write_end, "w"))
-        transport.write(json.dumps(order).encode())
+        transport.write(json.dumps(job_spec).encode())
         transport.close()
 
-    def graft(self, what: Graft) -> None:
-        self._tell(reaper.GRAFT + json.dumps(what).encode())
+    def mount_socket(self, what: SocketMount) -> None:
+        self._tell(reaper.MOUNT_SOCKET + json.dumps(what).encode())
 
     async def ended(self) -> None:
         """Returns once the job or its reaper has."""

@@ -10,6 +10,7 @@ import json
 import os
 import sys
 import time
+import traceback
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,7 @@ LONG_SECONDS, LONGER = 10.0, 1.1
 # The worker sets this variable. The job's own run takes it away for as long as it lasts, since a run that a
 # test starts must print what that test expects.
 OUTERMOST = "TOLLGATE_PYTEST"
+UNITTEST_TEARDOWN = {"tearDown", "doCleanups", "_callTearDown"}
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -129,7 +131,7 @@ class Quarantine:
         wider = [
             each for each in self._names if "[" not in each and test.startswith((each + "::", each + "["))
         ]
-        names = wider + [test] * (test in self._names)
+        names = [*wider, test] if test in self._names else wider
         return [each for each in names if not self._names[each] or self._is_named(each, _path_of(item))]
 
     def _is_named(self, name: str, path: Path) -> bool:
@@ -152,10 +154,10 @@ class Quarantine:
         return body == module or (function[:1].islower() and "def " + function + "(" in _text_of(body))
 
     @pytest.hookimpl(hookwrapper=True, tryfirst=True)
-    def pytest_runtest_makereport(self, item: Any) -> Any:
+    def pytest_runtest_makereport(self, item: Any, call: Any) -> Any:
         report = (yield).get_result()
         # A teardown also ends the fixtures that other tests have shared, so its errors are never excused.
-        if report.when == "teardown" or not (report.failed or report.when == "call"):
+        if _is_teardown(call) or not (report.failed or report.when == "call"):
             return
         names = self._names_of(item)
         if names:
@@ -177,6 +179,12 @@ class Quarantine:
                 _say(self._config, name + " is not excused until --file names", report.tollgate_unwatched)
         if excused:
             _say(self._config, "|", excused.replace("\n", "\n[tollgate] | "))
+
+
+def _is_teardown(call: Any) -> bool:
+    """Pytest reports the errors of unittest's teardown as part of the call, so the traceback must tell."""
+    frames = traceback.walk_tb(call.excinfo.tb) if call.excinfo else ()
+    return call.when == "teardown" or any(frame.f_code.co_name in UNITTEST_TEARDOWN for frame, _ in frames)
 
 
 def _path_of(item: Any) -> Path:

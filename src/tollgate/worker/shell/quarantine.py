@@ -1,7 +1,7 @@
 """Gives a job the names of the tests that it may excuse, and reads from its output how they fared.
 
-The job's exit status still decides. Pytest's plugin excuses them by itself, and docs/quarantine.md has
-recipes for other tools.
+The job's exit status still decides. Pytest's plugin excuses them by itself, and docs/operate/quarantine.md
+has recipes for other tools.
 """
 
 import os

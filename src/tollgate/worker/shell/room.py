@@ -14,8 +14,8 @@ import psutil
 from tollgate.packs.room import NO_ROOM, TIGHT_BYTES, free_bytes, is_full, is_nearly_full
 from tollgate.worker.runner import PATIENT_ATTEMPTS
 
-# No writer takes TIGHT_BYTES between two close looks, or ROOMY_BYTES between two others.
-CLOSE_LOOK_SECONDS, LOOK_SECONDS = 0.02, 0.25
+# No writer takes TIGHT_BYTES between two close polls, or ROOMY_BYTES between two others.
+CLOSE_POLL_SECONDS, POLL_SECONDS = 0.02, 0.25
 ROOMY_BYTES = 16 * TIGHT_BYTES
 # What a job leaves is deleted at once, unless the disk has room for so many more like it.
 SPARE_LEFTOVERS = 8
@@ -82,9 +82,9 @@ class RoomWatch:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(LOOK_SECONDS if self.look() > ROOMY_BYTES else CLOSE_LOOK_SECONDS)
+            await asyncio.sleep(POLL_SECONDS if self.poll() > ROOMY_BYTES else CLOSE_POLL_SECONDS)
 
-    def look(self) -> float:
+    def poll(self) -> float:
         """Returns the least room that any of the disks has."""
         least = math.inf
         for folder in self._folders:

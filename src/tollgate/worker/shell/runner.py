@@ -16,20 +16,27 @@ import psutil
 from tollgate.core.model import Focus
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault
 from tollgate.protocol.messages import ALL_THE_ROOM
-from tollgate.runtime.pipes import for_transport
+from tollgate.runtime.descriptors import for_transport
 from tollgate.runtime.tasks import race
 from tollgate.worker.checkout.workspace import Workspace
-from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, LogSink, Runner, Verdict
-from tollgate.worker.sandbox.home import home_of
-from tollgate.worker.sandbox.host_lock import HostLock
+from tollgate.worker.reaper import reaper
+from tollgate.worker.reaper.host_lock import HostLock
+from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, JobResult, LogSink, Runner
+from tollgate.worker.sandbox.caches import compilers_settings
+from tollgate.worker.sandbox.own_folders import home_of
 from tollgate.worker.sandbox.sandbox import Launch, Sandbox
-from tollgate.worker.shell import focus, quarantine, reaper
+from tollgate.worker.shell import quarantine, switches
 from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.presets import Pytest
 from tollgate.worker.shell.process import JobProcess
-from tollgate.worker.shell.result_caches import SHORT_RUN, ShortRunSigns, expire_go_results, switches
 from tollgate.worker.shell.room import RoomWatch
-from tollgate.worker.shell.tool_files import ToolFiles
+from tollgate.worker.shell.switches import (
+    SHORT_RUN,
+    ShortRunSigns,
+    ToolFiles,
+    expire_go_results,
+    no_replay_switches,
+)
 
 KERNEL_COUNTERS = Path("/proc/vmstat")
 READ_BYTES = 64 * 1024
@@ -61,6 +68,12 @@ CUT_SHORT = {
 
 
 class ShellRunner(Runner):
+    """Runs a job's command in a verified checkout, inside the sandbox.
+
+    A failure that a full disk or a shortage of memory may explain is no result. It raises instead, so that
+    the build runs again.
+    """
+
     confines_tries = True
 
     def __init__(self, assignment: Assignment, workspace: Workspace, sandbox: Sandbox) -> None:
@@ -138,7 +151,7 @@ class ShellRunner(Runner):
         with contextlib.closing(HostLock(self.sandbox.host_lock)) as lock:
             return lock.first_in_line()
 
-    async def run(self, log: LogSink) -> Verdict:
+    async def run(self, log: LogSink) -> JobResult:
         cache = home_of(self.sandbox.user) / ".cache"
         has_own_root = self.sandbox.gives_own_root(sealed=self.assignment.job.asks_for_seal)
         temporary = self.workspace.folder if has_own_root else Path(tempfile.gettempdir())
@@ -152,26 +165,26 @@ class ShellRunner(Runner):
             log(data)
 
         try:
-            verdict = await self._run_to_verdict(print_output)
-            room.look()
-            if not verdict.passed and (disk := await room.other_full_disk(self.assignment.attempt)):
+            result = await self._run_to_result(print_output)
+            room.poll()
+            if not result.passed and (disk := await room.other_full_disk(self.assignment.attempt)):
                 raise DiskFull(f"the job failed for want of room, and the disk at {disk} is full")
-            if not verdict.passed and room.may_have_run_out and not self._is_alone:
+            if not result.passed and room.may_have_run_out and not self._is_alone:
                 if room.ran_out:
                     await self.workspace.give_up_all_room()
                 raise self._disturbed(
                     "the job failed, and others may have left it too little room on the disk", ALL_THE_ROOM
                 )
-            if not verdict.passed and _memory_kills() > memory_kills and not self._is_alone:
+            if not result.passed and _memory_kills() > memory_kills and not self._is_alone:
                 raise self._disturbed(
                     "the job failed, and the machine ran out of memory meanwhile", ALL_THE_ROOM
                 )
-            if verdict.passed and signs.has_short_run and not self._is_short:
+            if result.passed and signs.has_short_run and not self._is_short:
                 raise self._replayed_a_short_run()
-            if not verdict.passed and self._is_short and signs.insists_on_cache:
-                verdict = Verdict(True)
-            failed = not verdict.passed
-            return verdict
+            if not result.passed and self._is_short and signs.insists_on_cache:
+                result = JobResult(True)
+            failed = not result.passed
+            return result
         finally:
             watching.cancel()
             may_blame = room.had_ample_room or self.assignment.attempt >= PATIENT_ATTEMPTS
@@ -192,7 +205,7 @@ class ShellRunner(Runner):
     def catches_sigterm(self) -> bool:
         return self._job is not None and self._job.catches_sigterm
 
-    async def _run_to_verdict(self, log: LogSink) -> Verdict:
+    async def _run_to_result(self, log: LogSink) -> JobResult:
         self._running_flag.touch()
         began = self._running_flag.stat().st_mtime
         # Started and ended in a task of its own, so that no cancellation can land half way through either.
@@ -216,10 +229,10 @@ class ShellRunner(Runner):
             log(SLOW_PATTERN)
         fared = watch.quarantined.places(has_passed=True), watch.quarantined.places(has_passed=False)
         if passed:
-            return Verdict(True, None, watch.confirmed, *fared)
+            return JobResult(True, None, watch.confirmed, *fared)
         if watch.broken_test or not (reports := self.assignment.job.junit):
-            return Verdict(False, watch.broken_test, watch.confirmed, *fared)
-        return Verdict(
+            return JobResult(False, watch.broken_test, watch.confirmed, *fared)
+        return JobResult(
             False,
             await asyncio.to_thread(broken_test_in_reports, self._checkout, reports, watch.preset, began),
             (),
@@ -238,23 +251,26 @@ class ShellRunner(Runner):
         assert job, "a job runs in its turn"
         # Test runners go by CI to refuse a stray `test.only` or a missing snapshot.
         environment = {"CI": "true"} | self.sandbox.environment() | self._variables(launch.checkout)
+        environment |= compilers_settings(environment)
         environment |= quarantine.write_list(self.assignment, self._checkout, launch.checkout)
         preset = Pytest() if quarantine.names_a_python_test(self.assignment.quarantined) else watch.preset
         if preset:
             environment = preset.adapt(environment, self._checkout, launch.checkout)
         files = ToolFiles(launch, environment, self.sandbox.user, self._checkout)
-        first = focus.switches(self._focus, self.assignment.job.test_output, files) + self._check
+        first = switches.short_run_switches(self._focus, self.assignment.job.test_output, files) + self._check
         # The sandbox may hide the worker's temporary folder.
         first = f'test -d "${{TMPDIR:-/}}" || mkdir -p "$TMPDIR"\n{first}'
         command = self.assignment.job.command
         if self._kind == "main":
-            first = await asyncio.to_thread(switches, files, command, is_short=self._is_short) + first
+            first = (
+                await asyncio.to_thread(no_replay_switches, files, command, is_short=self._is_short) + first
+            )
         if not self.assignment.job.selects_tests:
             first = await asyncio.to_thread(expire_go_results, files, command) + first
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
         if self.sandbox.user:
-            # Or the job could not open /dev/stdout and /dev/stderr.
+            # Without this, the job could not open /dev/stdout and /dev/stderr.
             os.fchown(write_end, pwd.getpwnam(self.sandbox.user).pw_uid, -1)
         with contextlib.ExitStack() as pipe:
             with os.fdopen(write_end, "wb"):
@@ -267,24 +283,26 @@ class ShellRunner(Runner):
             reading = asyncio.create_task(self._read(output, log, watch, stop))
             pipe.callback(reading.cancel)
             if launch.late_sockets:
-                pipe.callback(asyncio.create_task(launch.late_sockets.keep_passing_on(job.graft)).cancel)
+                pipe.callback(
+                    asyncio.create_task(launch.late_sockets.keep_passing_on(job.mount_socket)).cancel
+                )
             try:
                 await race(job.ended(), stop.wait())
                 self.report_end()
             finally:
-                if not (ending := await job.end(KILL_SECONDS)):
+                if not (outcome := await job.end(KILL_SECONDS)):
                     await asyncio.to_thread(kill_strays, self.workspace.folder)
                 self._running_flag.unlink(missing_ok=True)
                 await asyncio.wait([reading], timeout=DRAIN_SECONDS)
             await race(self._read_the_rest(reading), stop.wait())
             if reading.done():
                 reading.result()
-        was_stopped = stop.is_set() and ending != reaper.CUT_OFF
-        if ending in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or was_stopped:
-            return ending == reaper.PASSED and not watch.failed
-        if ending == reaper.NOT_STARTED:
+        was_stopped = stop.is_set() and outcome != reaper.CUT_OFF
+        if outcome in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or was_stopped:
+            return outcome == reaper.PASSED and not watch.failed
+        if outcome == reaper.NOT_STARTED:
             self.workspace.doubt_made_base()
-        fault, why = CUT_SHORT[ending]
+        fault, why = CUT_SHORT[outcome]
         raise fault(why)
 
     async def _read_the_rest(self, reading: asyncio.Task[None]) -> None:
@@ -328,7 +346,7 @@ class ShellRunner(Runner):
             "TOLLGATE_SHARDS": str(given.job.shards),
             "TOLLGATE_CHECKOUT": str(checkout),
             MARK: str(self.workspace.folder),
-            **focus.variables(self._focus),
+            **switches.short_run_variables(self._focus),
         }
 
 
@@ -343,7 +361,7 @@ def _memory_kills() -> int:
 def kill_strays(folder: Path) -> None:
     """Kills what is left of a job of the worker in `folder`, and raises if some of it won't die."""
     deadline = time.monotonic() + KILL_SECONDS
-    # A process shows no variables in the middle of an `exec`, so it takes two looks.
+    # A process shows no variables in the middle of an `exec`, so it takes two scans.
     while strays := list(_marked(folder)) or list(_marked(folder)):
         if time.monotonic() > deadline:
             raise MachineFault(f"process {strays[0].pid} of an earlier job outlived SIGKILL")

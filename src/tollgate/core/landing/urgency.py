@@ -1,0 +1,71 @@
+"""Which changes may pass an admin's pause: those that were named, and the parents that they still need."""
+
+from collections.abc import Container
+
+from tollgate.core.model import Candidate, Change, Step
+from tollgate.core.state import State
+
+
+def was_named(change: Change) -> bool:
+    return change.urgent and not change.taken_along
+
+
+def may_land_in_a_pause(state: State, step: Step, held: Container[int]) -> bool:
+    """Whether a step of urgent changes may land.
+
+    A parent that was taken along waits for the pass of a named change that needs it and is not `held`.
+    """
+    if not (parents := {id for id in step.changes if state.changes[id].taken_along}):
+        return True
+    top = state.candidates[state.builds[step.build].candidate]
+    for change in filter(was_named, _urgent(state)):
+        if change.id not in held and (change.id in step.changes or _has_passed_on(state, change, top)):
+            parents.difference_update(member.id for member in state.with_parents(change))
+    return not parents
+
+
+def _has_passed_on(state: State, change: Change, below: Candidate) -> bool:
+    """Whether the change has passed on top of `below`, by a build of its own or by one that can carry it."""
+    for candidate in filter(None, map(state.candidates.get, change.candidates)):
+        is_on_top = not candidate.void and any(
+            each.parent == below.id for each in state.lineage(candidate, below.depth)
+        )
+        if is_on_top and (state.passed(candidate) or state.passes_on_top(candidate, 1)):
+            return True
+    return False
+
+
+def drop_needless(state: State) -> bool:
+    """Ends the urgency of parents whose named change can no longer land. Returns whether there were any."""
+    needed = _needed(state)
+    needless = [each for each in _urgent(state) if each.taken_along and each.id not in needed]
+    for change in needless:
+        change.urgent = change.taken_along = False
+    return bool(needless)
+
+
+def held_back(state: State) -> tuple[int, ...]:
+    """The urgent changes that can land, in order, if a change that is no longer urgent is ahead of one."""
+    needed = _needed(state)
+    changes = tuple(each.id for each in _urgent(state) if each.id in needed)
+    return () if changes == tuple(state.queue[: len(changes)]) else changes
+
+
+def front(state: State) -> list[int]:
+    """The queue up to its last urgent change. A doomed one may be behind a parent that is urgent no more."""
+    urgent = _urgent(state)
+    return state.queue[: state.queue.index(urgent[-1].id) + 1] if urgent else []
+
+
+def _urgent(state: State) -> list[Change]:
+    return [change for change in map(state.changes.__getitem__, state.queue) if change.urgent]
+
+
+def _needed(state: State) -> set[int]:
+    needed: set[int] = set()
+    for change in filter(was_named, _urgent(state)):
+        stack = state.with_parents(change)
+        parents = (state.changes.get(id) for member in stack for id in member.needs)
+        if all(each and each.state in ("queued", "merged") for each in parents):
+            needed.update(member.id for member in stack)
+    return needed

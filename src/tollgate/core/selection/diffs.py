@@ -1,0 +1,99 @@
+"""Chooses the commit of main that a build is compared with. What a job's diff shows follows from its kind.
+
+    the job declares    chain builds          controls
+    nothing             every file            every file
+    runs_all_tests      a real base           a real base
+    selects_tests       a real base           the suspect's files, or every file if it adds or deletes one
+
+Only the last kind runs fewer tests on a newer base. Say that the build of main+A+B fails, and A then lands.
+The same tree on the new main might skip the test that failed, and B would land as a flake. So a candidate
+keeps the base on which it failed, and `State.can_land` accepts no pass on a newer one. A promotion
+voids the candidate, so its change then keeps that base, for every build that holds it.
+
+A restore that has lost a landing can't know which trees failed before it. Each change that is queued then has
+lost its base: its builds, controls and rebuilds show every file and run every job, and no other carries it.
+
+If B undoes A, neither shows against a real base, and B could break what A has mended. So that kind also
+sees the files of each change that the build could land, through a made base if they equal the real one.
+`coordinator.merging.job_bases` makes the diffs. See journal/three-kinds-of-job.md.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from tollgate.core.model import Base, Build, Candidate
+from tollgate.core.state import State
+
+
+def main_as_base(state: State) -> Base:
+    return Base(state.root.depth, state.main)
+
+
+def base_for(state: State, candidate: Candidate) -> Base:
+    """For its chain builds and its controls. It is main, unless a build of it has failed or still may."""
+    if not state.selects_tests:
+        return main_as_base(state)
+    own = state.chain_builds(candidate)
+    kept = (each for each in own if each.live or each.state == "lost" or each.may_have_failed)
+    held = (state.changes.get(each.change or 0) for each in state.lineage(candidate, state.root.depth))
+    of_changes = (each.kept_base for each in held if each and each.kept_base)
+    return min([main_as_base(state), *map(Base.of, kept), *of_changes])
+
+
+@contextmanager
+def keeping_bases(state: State) -> Iterator[None]:
+    """Around a promotion. The failed builds stay for as long as their change is queued, and so do bases."""
+    standing = [*state.subtree(state.root)] if state.selects_tests and state.main else []
+    standing = [each for each in standing if not each.void]
+    yield
+    for candidate in (each for each in standing if each.void):
+        if failed := [Base.of(each) for each in state.chain_builds(candidate) if each.may_have_failed]:
+            change = state.changes[candidate.change or 0]
+            change.kept_base = min(filter(None, [change.kept_base, *failed]))
+
+
+def forget_bases(state: State) -> None:
+    """Main was replaced, so no earlier base leads to it."""
+    for id in state.queue:
+        state.changes[id].kept_base = None
+
+
+def lose_bases(state: State) -> None:
+    """Main is about to catch up with lost landings, which voids every build that had a narrower diff."""
+    for id in state.queue:
+        state.changes[id].has_lost_base = True
+
+
+def stranded(state: State, failed: Candidate, max_carry: int) -> Candidate | None:
+    """This one or one just ahead, if all the builds that would carry its failure have too new a base."""
+    if not state.selects_tests:
+        return None
+    carried = _carried(state, failed, max_carry)
+    have_failed = (each for each in carried if any(build.failure for build in state.chain_builds(each)))
+    return next((each for each in have_failed if _is_stranded(state, each, max_carry)), None)
+
+
+def _is_stranded(state: State, candidate: Candidate, max_carry: int) -> bool:
+    hopeful, behind = list[Build](), candidate
+    position = state.position(state.changes[candidate.change or 0])
+    for id in state.queue[position + 1 : position + max_carry]:
+        hopeful += state.chain_builds(behind)
+        if not (child := state.child(behind, id)):
+            break
+        behind = child
+    hopeful = [
+        build for build in (*hopeful, *state.chain_builds(behind)) if build.live or build.state == "passed"
+    ]
+    has_carriers = any(build.candidate != candidate.id for build in hopeful)
+    return has_carriers and not any(state.can_land(build, candidate) for build in hopeful)
+
+
+def _carried(state: State, candidate: Candidate, max_carry: int) -> Iterator[Candidate]:
+    """The candidate, and those just ahead that could land on its pass."""
+    yield candidate
+    position = state.position(state.changes[candidate.change or 0])
+    for id in reversed(state.queue[max(0, position + 1 - max_carry) : position]):
+        candidate = state.candidates[candidate.parent or 0]
+        if candidate.change != id or state.passed(candidate):
+            return
+        yield candidate

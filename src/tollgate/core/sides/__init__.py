@@ -1,1 +1,0 @@
-"""Side builds: tries, and jobs that do not vote. They decide nothing. Start with `sides.py`."""

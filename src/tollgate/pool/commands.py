@@ -1,0 +1,224 @@
+"""Writes the messages that start a shard, with all that earlier builds have taught the leader.
+
+That is each shard's limit for hangs, and the `Precautions` that a job needs to run undisturbed. A side build
+brings its own jobs, and gets neither.
+"""
+
+from collections.abc import Callable, Iterable
+
+from msgspec.structs import asdict, replace
+
+from tollgate.base.config import Config, Job, is_undeclared
+from tollgate.base.gates import Tenant, aliases_of
+from tollgate.base.jobs_file import JobSet
+from tollgate.core.effects import Dispatch, SideBuildRun
+from tollgate.core.health.hangs import UNLEARNT, HangLimit
+from tollgate.core.outcomes import Lost
+from tollgate.packs.ticket import Ticket
+from tollgate.pool.labels import Labels
+from tollgate.pool.placement import Request
+from tollgate.protocol.messages import ALL_THE_ROOM, Confinement, Greet, Held, Limit, Start, StartTry
+
+# What so many trees have needed is the job's habit, and no chance.
+HABITUAL_TREES = 3
+# A job that has a precaution never shows that it no longer needs it.
+KEPT_SECONDS = 4 * 3600.0
+
+REMEMBERED_SETS = 100
+
+
+class Precautions:
+    """Remembers what a job needed to run undisturbed, so that the build which replaces a lost one has it.
+
+    A worker names each precaution, such as having its host to itself. See journal/one-start.md.
+    """
+
+    def __init__(self) -> None:
+        # By job and precaution: the trees that needed it, and when the last one did.
+        self._trees: dict[str, dict[str, set[str]]] = {}
+        self._needed_at: dict[tuple[str, str], float] = {}
+
+    def learn(self, job: str, tree: str, names: Iterable[str], now: float) -> None:
+        for name in names:
+            self._trees.setdefault(job, {}).setdefault(name, set()).add(tree)
+            self._needed_at[job, name] = now
+
+    def forget_old(self, now: float) -> None:
+        for job, name in [key for key, at in self._needed_at.items() if now - at > KEPT_SECONDS]:
+            del self._needed_at[job, name], self._trees[job][name]
+
+    def of(self, job: str, tree: str) -> tuple[str, ...]:
+        return tuple(
+            name
+            for name, trees in self._trees.get(job, {}).items()
+            if tree in trees or (len(trees) >= HABITUAL_TREES and name != ALL_THE_ROOM)
+        )
+
+
+def ticket_for(job: Job, request: Request) -> Ticket:
+    """Each job of a build gets the diff of its own kind. See `core.diffs`."""
+    if job.selects_tests:
+        return request.ticket
+    every_file = is_undeclared(job) and not request.dispatch.may_select
+    return replace(request.ticket, base=request.ticket.bases[-1], true_base="", every_file=every_file)
+
+
+class _Shards:
+    """The shards of one set of jobs, by number."""
+
+    def __init__(self, digest: str, config: Config) -> None:
+        self.digest, self.config, self.focusing = digest, config, config.focusing_shards
+        self.jobs = [(job, shard) for job in config.voting_jobs for shard in range(job.shards)]
+        self.labels = [Labels(job.labels) for job, _ in self.jobs]
+
+
+class CommandWriter:
+    def __init__(self, config: Config, epoch: int, hang_limit: Callable[[int], HangLimit]) -> None:
+        self._config, self._epoch, self._hang_limit = config, epoch, hang_limit
+        # By digest, the latest sets that came from a jobs file.
+        self._sets: dict[str, _Shards] = {}
+        self.follow_jobs(config.job_digest, config)
+        self._aliases = aliases_of(config.repo.branch, config.default_branch)
+        self.precautions = Precautions()
+
+    def follow_jobs(self, digest: str, of_main: Config) -> None:
+        """Only main's jobs have learnt limits."""
+        self._main = _Shards(digest, of_main)
+        self._limits = [self._hang_limit(shard) for shard in range(of_main.shards)]
+
+    def _shards_of(self, jobs: JobSet | None) -> _Shards:
+        if not jobs or jobs.digest == self._main.digest:
+            return self._main
+        if jobs.digest not in self._sets:
+            if len(self._sets) >= REMEMBERED_SETS:
+                del self._sets[next(iter(self._sets))]
+            self._sets[jobs.digest] = _Shards(jobs.digest, self._config.with_jobs(jobs.jobs))
+        return self._sets[jobs.digest]
+
+    def start(self, request: Request, shard: int, offer: int = 0, *, is_rerun: bool = False) -> Start:
+        dispatch, shards = request.dispatch, self._shards_of(request.dispatch.jobs)
+        job, job_shard = shards.jobs[shard]
+        held = Held(
+            build=dispatch.build,
+            shard=shard,
+            tree=dispatch.tree,
+            job_digest=shards.digest,
+            epoch=self._epoch,
+            offer=offer,
+            limit=self._limits[shard] if shards is self._main else UNLEARNT,
+            gate=self._config.gate,
+        )
+        return Start(
+            held=held,
+            attempt=dispatch.attempt,
+            job=job,
+            job_shard=job_shard,
+            ticket=replace(ticket_for(job, request), aliases=self._aliases),
+            patience=dispatch.patience,
+            focus=dispatch.focus if shard in shards.focusing else None,
+            quarantined=dispatch.quarantined,
+            quarantined_files=dispatch.quarantined_files,
+            prepare_seconds=self._config.cluster.prepare_seconds,
+            log_bytes=self._config.retention.log_bytes_per_shard,
+            precautions=self.precautions.of(job.name, dispatch.tree),
+            is_rerun=is_rerun,
+            tenant=self._config.tenant or Tenant(),
+        )
+
+    def request(self, dispatch: Dispatch, ticket: Ticket) -> Request:
+        return _grouped(dispatch, ticket, self._shards_of(dispatch.jobs).labels)
+
+    def note_lack(self, held: Held, lost: Lost, now: float) -> None:
+        if shards := self._main if self._is_of_main(held) else self._sets.get(held.job_digest):
+            self.precautions.learn(shards.jobs[held.shard][0].name, held.tree, lost.needs, now)
+
+    def _is_of_main(self, held: Held) -> bool:
+        return held.job_digest == self._main.digest or not self._config.repo.jobs_file
+
+    def new_limit(self, held: Held) -> Limit | None:
+        """The command that a running shard needs, if its limit is out of date."""
+        if not self._is_of_main(held):
+            return None
+        limit = self._limits[held.shard]
+        if held.limit is None or held.outcome or held.limit == limit or held.limit.is_close(limit):
+            return None
+        return Limit(build=held.build, limit=limit, gate=held.gate)
+
+    def greeting(self, held: Held) -> Greet | None:
+        if held.outcome or held.greeted_by >= self._epoch:
+            return None
+        return Greet(build=held.build, epoch=self._epoch, gate=held.gate)
+
+    def relearn_limits(self, ended: Held) -> set[int]:
+        """The shards whose limits this one's result has changed."""
+        if not (self._is_of_main(ended) and self._relearn_limit(ended.shard)):
+            return set()
+        return {ended.shard, *filter(self._relearn_limit, self._main.config.job_shards(ended.shard))}
+
+    def _relearn_limit(self, shard: int) -> bool:
+        """Whether it changed. Only a marked change counts: it goes to every worker that runs that shard."""
+        limit = self._hang_limit(shard)
+        if limit == self._limits[shard] or limit.is_close(self._limits[shard]):
+            return False
+        self._limits[shard] = limit
+        return True
+
+
+def _shards(dispatch: Dispatch) -> list[tuple[Job, int]]:
+    assert dispatch.side_build is not None
+    return [(job, shard) for job in dispatch.side_build.jobs for shard in range(job.shards)]
+
+
+def side_request(dispatch: Dispatch, ticket: Ticket) -> Request:
+    return _grouped(dispatch, ticket, [Labels(job.labels) for job, _ in _shards(dispatch)])
+
+
+def _grouped(dispatch: Dispatch, ticket: Ticket, labels: list[Labels]) -> Request:
+    """`labels` are what each shard needs of its worker."""
+    request = Request(dispatch, ticket)
+    for shard in sorted(request.shards, key=lambda shard: -len(labels[shard])):
+        request.groups.setdefault(labels[shard], []).append(shard)
+    return request
+
+
+def side_start(config: Config, epoch: int, request: Request, shard: int, offer: int) -> Start:
+    dispatch = request.dispatch
+    job, job_shard = _shards(dispatch)[shard]
+    start = Start(
+        held=Held(
+            build=dispatch.build,
+            shard=shard,
+            tree=dispatch.tree,
+            job_digest="",
+            epoch=epoch,
+            offer=offer,
+            gate=config.gate,
+        ),
+        attempt=dispatch.attempt,
+        job=job,
+        job_shard=job_shard,
+        ticket=replace(
+            ticket_for(job, request), aliases=aliases_of(config.repo.branch, config.default_branch)
+        ),
+        quarantined=dispatch.quarantined,
+        quarantined_files=dispatch.quarantined_files,
+        prepare_seconds=config.cluster.prepare_seconds,
+        log_bytes=config.retention.log_bytes_per_shard,
+        tenant=config.tenant or Tenant(),
+    )
+    if not (dispatch.side_build and dispatch.side_build.is_try):
+        return start
+    sealed = replace(start, job=replace(job, sealed=True))
+    return StartTry(**asdict(sealed), confinement=_confinement(config, dispatch.side_build))
+
+
+def _confinement(config: Config, aside: SideBuildRun) -> Confinement:
+    """A job gets the secrets that other jobs list too, so all of those are withheld."""
+    tries = config.tries
+    return Confinement(
+        secrets=tries.secrets,
+        show=tries.show,
+        ports=tries.ports,
+        listed=tuple(sorted({*config.listed_secrets, *aside.secrets})),
+        is_command_public=bool(config.jobs_file),
+    )
