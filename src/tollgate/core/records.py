@@ -31,7 +31,7 @@ from tollgate.core.thresholds import Thresholds
 
 # This is the format of records, snapshots and archive rows. Raise it, with a step in `migrate`, when an old
 # one would be misread.
-FORMAT = 7
+FORMAT = 8
 
 
 def _snake_case(name: str) -> str:

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 
 from tollgate.base.errors import TollgateError
 
-PROTOCOL = 7
+PROTOCOL = 8
 _HEADER = "Tollgate-Protocol"
 PROTOCOL_HEADER = {_HEADER: str(PROTOCOL)}
 # Releases before 0.7.0 name none.

@@ -16,7 +16,7 @@ from tollgate.git.mirror.mirror import FENCE, Mirror
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.objects import Objects
 
-VERSION: Final = 7
+VERSION: Final = 8
 
 
 class Mark(Struct, frozen=True):
@@ -105,7 +105,7 @@ class Fence(Struct, frozen=True):
     # If the host has lost pushes, this tells the next leader where its main is, and where that belongs.
     putting_back: tuple[str, str] | None = None
     # Every format before 7 wrote 1. A release refuses a fence of a later one, so none can be rolled back to.
-    version: Literal[1, 7] = VERSION
+    version: Literal[1, 7, 8] = VERSION
 
     @property
     def main(self) -> str | None:
