@@ -590,3 +590,21 @@ def test_a_twins_cancel_counts_whatever_follows_its_next_push(world, then):
             twin.log.append(Push(world.now, twin.head, pull.head))
             twin.act("push", changes={"head": pull.head}, commit=pull.head, before=twin.head)
     assert pull.states == ["withdrawn"]
+
+
+def test_news_of_an_ending_that_comes_during_a_reading_gets_a_reading_of_its_own(world, monkeypatch):
+    pull = queued(world)
+    world.end(change := pull.changes[0], "failed", confirmation="pending")
+    bridge, status = world._bridge, world.status
+
+    async def overturned_meanwhile(read):
+        world.queue.amend(change.id, confirmation="overturned", no_return="it was replaced")
+        bridge.follow(change.id, pull.number)
+        return await status(read)
+
+    with monkeypatch.context() as slow:
+        slow.setattr(world, "status", overturned_meanwhile)
+        world.runner.run(bridge._reconciler.reconcile(pull.number))
+    assert bridge._ticker.news([]) == [pull.number]
+    world.tick()
+    assert "**Overturned.**" in pull.comments[-1] and not bridge._ticker.news([])

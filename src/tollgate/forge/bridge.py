@@ -176,7 +176,7 @@ class Bridge:
 
     def follow(self, change: int, number: int) -> None:
         """Has the pull request told what has become of a change since its ending."""
-        self._watched.add(change, number)
+        self._watched.note_news(change, number)
 
     async def vet(self, request: ApprovalRequest) -> tuple[Pull, tuple[int, ...]]:
         """Vets an approval by a token. It raises unless the commit's pull request may merge."""

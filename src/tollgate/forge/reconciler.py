@@ -69,6 +69,7 @@ class Reconciler:
 
     async def _reconcile(self, number: int) -> bool:
         async with self._watched.lock(number):
+            self._watched.begin_reading(number)
             self.on_reading(pull := await self._forge.pull(number))
             speakers, watched = self._terms.timeline(pull).speakers, self._watched.by(number)
             matters = speakers or watched or number in self._watched.latest

@@ -133,6 +133,8 @@ class Watched:
         self.numbers: dict[int, set[int]] = {}
         # The latest change of each pull request. The key of one that a token approved does not lead to it.
         self.latest: dict[int, int] = {}
+        # By pull request, the changes that have had news since its last reading began.
+        self._unread: dict[int, set[int]] = {}
 
     def adopt(self, change: ChangeView) -> int | None:
         """Notes a change that was queued for a pull request, and returns that one's number."""
@@ -145,7 +147,17 @@ class Watched:
     def add(self, change: int, number: int) -> None:
         self.numbers.setdefault(change, set()).add(number)
 
+    def note_news(self, change: int, number: int) -> None:
+        self.add(change, number)
+        self._unread.setdefault(number, set()).add(change)
+
+    def begin_reading(self, number: int) -> None:
+        self._unread.pop(number, None)
+
     def discard(self, change: int, number: int) -> None:
+        """A reading that began before the change's latest news does not count."""
+        if change in self._unread.get(number, ()):
+            return
         if rest := self.numbers.pop(change, set()) - {number}:
             self.numbers[change] = rest
 
