@@ -416,8 +416,9 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     if state.confirmed_push and state.confirmed_push.last_change == id:
         state.confirmed_push = None
     apply_health.change_left(state, id)
+    has_dropped_urgency = urgency.may_strand_parents(state, change) and urgency.drop_needless(state)
     # While a restore catches up, its own orders must not seem newer than the origin's.
-    if change.urgent and urgency.drop_needless(state) and state.known_below is None:
+    if has_dropped_urgency and state.known_below is None:
         apply_pauses.note_order(state)
     return change
 

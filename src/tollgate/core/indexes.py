@@ -37,6 +37,8 @@ class Indexes:
         self.with_failures: set[int | None] = set()
         # A change that is queued or has an appeal is here under each of its names.
         self.open_by_name: dict[str, set[int]] = {}
+        # A commit maps to the changes that cover it and have an appeal, oldest appeal first.
+        self.appealed_holders: dict[str, list[int]] = {}
         # These changes have won their appeals.
         self.won_appeals: set[int] = set()
         # The verdicts on these are pending, and their appeals are not yet won. They are oldest first.
@@ -62,6 +64,8 @@ class Indexes:
 
     def add_appeal(self, change: Change, appeal: Appeal) -> None:
         self.add_names(change)
+        for commit in change.covers:
+            self.appealed_holders.setdefault(commit, []).append(change.id)
         if appeal.tree and change.confirmation == "pending":
             self.pending_appeals[change.id] = None
         self.note_appeal(change.id, appeal)
@@ -74,6 +78,10 @@ class Indexes:
 
     def remove_appeal(self, change: Change) -> None:
         self.remove_names(change)
+        for commit in change.covers:
+            self.appealed_holders[commit].remove(change.id)
+            if not self.appealed_holders[commit]:
+                del self.appealed_holders[commit]
         self.won_appeals.discard(change.id)
         self.pending_appeals.pop(change.id, None)
         self.changed_appeals.add(change.id)

@@ -219,14 +219,8 @@ def is_doomed(state: State, change: Change) -> bool:
 def not_doomed(state: State, changes: Iterable[Change]) -> list[Change]:
     """Those of the queued `changes` that may land. A deep stack is gone through only once."""
     asked = {change.id: change for change in changes}
-    found, pending = dict(asked), list(asked.values())
-    while pending:
-        for need in set(pending.pop().needs).difference(found):
-            if (parent := state.changes.get(need)) and parent.state == "queued":
-                found[need] = parent
-                pending.append(parent)
     may_land: set[int] = set()
-    for change in sorted(found.values(), key=lambda each: each.place):
+    for change in state.with_parents(*asked.values()):
         if may_land.issuperset(change.needs):
             may_land.add(change.id)
     return [change for id, change in asked.items() if id in may_land]

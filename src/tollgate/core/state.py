@@ -35,6 +35,7 @@ from tollgate.core.quarantine.model import Quarantine
 from tollgate.core.records import FORMAT
 from tollgate.core.side_builds.model import SideBuildTable
 from tollgate.core.thresholds import Thresholds
+from tollgate.core.walks import reachable
 
 # The fence is written less often than builds are planned, so a restore skips far past its last build id.
 BUILD_ID_GAP = 1_000_000
@@ -272,18 +273,15 @@ class State(Struct, kw_only=True, dict=True):
         """The place of a queued change, counted from 0."""
         return bisect_left(self.queue, change.place, key=lambda other: self.changes[other].place)
 
-    def with_parents(self, change: Change) -> list[Change]:
-        """A queued change and all the queued ones that it needs, in queue order."""
-        found, stack, seen = {change.id: change}, [change], {change.id}
-        while stack:
-            # In a deep stack, each needs all those below it.
-            seen |= (needs := set(stack.pop().needs) - seen)
-            for need in needs:
-                parent = self.changes.get(need)
-                if parent and parent.state == "queued":
-                    found[need] = parent
-                    stack.append(parent)
-        return sorted(found.values(), key=lambda member: member.place)
+    def with_parents(self, *changes: Change) -> list[Change]:
+        """Queued changes and all the queued ones that they need, in queue order."""
+        ids = reachable(
+            (change.id for change in changes), lambda id: self.changes[id].needs if self.is_queued(id) else ()
+        )
+        return sorted((self.changes[id] for id in ids if self.is_queued(id)), key=lambda each: each.place)
+
+    def is_queued(self, id: int) -> bool:
+        return id in self.changes and self.changes[id].state == "queued"
 
     def may_bring(self, change: Change, commit: str) -> bool:
         return change.id in self.holders.get(commit, ())

@@ -1,7 +1,10 @@
 """The transitions of `State.appeals`. Only `apply` calls these."""
 
+from itertools import filterfalse
+
 from tollgate.core import records as r
 from tollgate.core.appeals.model import RUN_REASONS, Appeal, is_returnable, names_of
+from tollgate.core.appeals.pending import with_dependents
 from tollgate.core.model import NOTHING_OWED, Build, Candidate, Change
 from tollgate.core.proof import controls
 from tollgate.core.quarantine.lists import has_verdicts_list
@@ -109,12 +112,14 @@ def close(state: State, id: int) -> None:
             change.confirmation = "confirmed"
         is_overturned = change.confirmation == "overturned"
         successor = change.retried_as or (appeal.approved_again_as if is_overturned else None)
-        for child in appeal.children:
+        for child in filter(state.appeals.__contains__, appeal.children):
             if not successor:
                 closing.append(child)
-            elif waiting := state.appeals.get(child):
+            else:
+                waiting = state.appeals[child]
                 waiting.parents[id] = successor
-                waiting.is_won = all(waiting.parents.values())
+                # The nearest parent returns last.
+                waiting.is_won = all(reversed(waiting.parents.values()))
                 state.indexes.note_appeal(child, waiting)
 
 
@@ -214,19 +219,29 @@ def upheld(state: State, record: r.Upheld) -> None:
     appeal.suspect = None
     state.indexes.pending_appeals.pop(change.id, None)
     state.indexes.note_appeal(change.id, appeal)
-    confirmed = [change]
-    for each in confirmed:
-        each.confirmation = "confirmed"
-        for child in (id for id in state.appeals[each.id].children if id in state.appeals):
-            parents = filter(None, map(state.changes.get, state.appeals[child].parents))
-            if state.changes[child].failed_early and not any(map(_has_failed_early, parents)):
-                state.changes[child].failed_early = False
-                confirmed.append(state.changes[child])
+    confirmed = _confirm_with_dependents(state, change)
     # With no pull request, it could have returned only while it was pending. So could those that wait for it.
     for each in confirmed:
         if not each.pull and (unwanted := state.appeals.get(each.id)):
             for id in unwanted.children if each is change else [each.id]:
                 close(state, id)
+
+
+def _confirm_with_dependents(state: State, upheld: Change) -> list[Change]:
+    """Returns those that it confirms. A parent has a lower id than its children, so one pass is enough."""
+    upheld.confirmation = "confirmed"
+    confirmed, reached = [upheld], set(state.appeals[upheld.id].children)
+    waiting = sorted(id for id in with_dependents(state, upheld.id) if id in state.appeals)[1:]
+    parents = map(state.changes.get, set[int]().union(*(state.appeals[id].parents for id in waiting)))
+    unconfirmed = {each.id for each in parents if each and _has_failed_early(each)}
+    for id in waiting:
+        child, appeal = state.changes[id], state.appeals[id]
+        if id in reached and child.failed_early and unconfirmed.isdisjoint(appeal.parents):
+            child.confirmation, child.failed_early = "confirmed", False
+            confirmed.append(child)
+            reached.update(appeal.children)
+            unconfirmed.discard(id)
+    return confirmed
 
 
 def lapsed(state: State, record: r.Lapsed) -> None:
@@ -267,8 +282,8 @@ def taken_back(state: State, change: Change) -> None:
     """Only a later request may queue a withdrawn commit, so no earlier change returns with it inside."""
     if not state.thresholds.passes_to_overturn:
         return
-    earlier = (id for id in (*state.appeals, *state.holders.get(change.commit, ())) if id < change.id)
-    for other in [each for each in map(state.changes.__getitem__, earlier) if change.commit in each.covers]:
+    holding = *state.indexes.appealed_holders.get(change.commit, ()), *state.holders.get(change.commit, ())
+    for other in (state.changes[id] for id in holding if id < change.id):
         if not other.no_return:
             other.no_return = f"it holds the commit of change {change.id}, which has been withdrawn since"
             _bar_children(state, other)
@@ -277,9 +292,12 @@ def taken_back(state: State, change: Change) -> None:
 def _bar_children(state: State, change: Change) -> None:
     """If it will not return, then neither will those that wait for it."""
     barred = [change] if change.no_return and not change.retried_as else []
+    seen = set[int]()
     while barred:
         appeal = state.appeals.get((parent := barred.pop()).id)
-        for id in appeal.children if appeal and not appeal.approved_again_as else ():
+        children = appeal.children if appeal and not appeal.approved_again_as else ()
+        for id in filterfalse(seen.__contains__, children):
+            seen.add(id)
             if id in state.appeals and not (child := state.changes[id]).no_return:
                 child.no_return = f"it depends on change {parent.id}, which will not return by itself"
                 barred.append(child)

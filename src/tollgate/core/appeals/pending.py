@@ -7,6 +7,7 @@ from itertools import takewhile
 from tollgate.core.appeals.model import RUN_REASONS
 from tollgate.core.model import Change
 from tollgate.core.state import State
+from tollgate.core.walks import reachable
 
 # A new leader tells the origin and the forge again of so many confirmations.
 RETOLD = 100
@@ -42,9 +43,6 @@ def lately_upheld(state: State) -> list[Change]:
     return heapq.nlargest(RETOLD, upheld, key=lambda change: max(change.upheld_by))
 
 
-def with_dependents(state: State, id: int) -> Iterator[int]:
+def with_dependents(state: State, id: int) -> set[int]:
     """It, and the changes that failed for it and waited for its appeal."""
-    waiting = [id]
-    while waiting:
-        yield (id := waiting.pop())
-        waiting += appeal.children if (appeal := state.appeals.get(id)) else ()
+    return reachable([id], lambda each: appeal.children if (appeal := state.appeals.get(each)) else ())

@@ -18,10 +18,9 @@ def may_land_in_a_pause(state: State, step: Step, held: Container[int]) -> bool:
     if not (parents := {id for id in step.changes if state.changes[id].taken_along}):
         return True
     top = state.candidates[state.builds[step.build].candidate]
-    for change in filter(was_named, _urgent(state)):
-        if change.id not in held and (change.id in step.changes or _has_passed_on(state, change, top)):
-            parents.difference_update(member.id for member in state.with_parents(change))
-    return not parents
+    named = (each for each in filter(was_named, _urgent(state)) if each.id not in held)
+    passed = (each for each in named if each.id in step.changes or _has_passed_on(state, each, top))
+    return parents.issubset(member.id for member in state.with_parents(*passed))
 
 
 def _has_passed_on(state: State, change: Change, below: Candidate) -> bool:
@@ -35,10 +34,16 @@ def _has_passed_on(state: State, change: Change, below: Candidate) -> bool:
     return False
 
 
+def may_strand_parents(state: State, ended: Change) -> bool:
+    """Whether its ending can leave a parent urgent for nothing. One that lands after its parents can't."""
+    return ended.urgent and (ended.state != "merged" or any(map(state.is_queued, ended.needs)))
+
+
 def drop_needless(state: State) -> bool:
     """Ends the urgency of parents whose named change can no longer land. Returns whether there were any."""
-    needed = _needed(state)
-    needless = [each for each in _urgent(state) if each.taken_along and each.id not in needed]
+    taken_along = [each for each in _urgent(state) if each.taken_along]
+    needed = _needed(state) if taken_along else ()
+    needless = [each for each in taken_along if each.id not in needed]
     for change in needless:
         change.urgent = change.taken_along = False
     return bool(needless)
@@ -62,10 +67,12 @@ def _urgent(state: State) -> list[Change]:
 
 
 def _needed(state: State) -> set[int]:
-    needed: set[int] = set()
-    for change in filter(was_named, _urgent(state)):
-        stack = state.with_parents(change)
-        parents = (state.changes.get(id) for member in stack for id in member.needs)
-        if all(each and each.state in ("queued", "merged") for each in parents):
-            needed.update(member.id for member in stack)
-    return needed
+    """The named changes that can still land, and their parents."""
+    stacks = state.with_parents(*filter(was_named, _urgent(state)))
+    parents = map(state.changes.get, set[int]().union(*(member.needs for member in stacks)))
+    can_land = {each.id for each in parents if each and each.state == "merged"}
+    for member in stacks:
+        if can_land.issuperset(member.needs):
+            can_land.add(member.id)
+    named = (each for each in stacks if was_named(each) and each.id in can_land)
+    return {member.id for member in state.with_parents(*named)}
