@@ -1,5 +1,7 @@
 # Three hangs in a pool of one build
 
+Release 0.8.0 took this rule out again, since it [confirmed wrong verdicts](bugs/146-small-pools-weak-proof.md#it-came-back-in-070).
+
 ## The problem
 
 The plain proof takes six timeouts. A pool of one build runs them in turn, so a change that always hangs held the queue for six hours and six runs. [Release 0.6.0 kept that](bugs/093-hang-repeats-on-one-machine.md), since a wrong verdict was then for good.

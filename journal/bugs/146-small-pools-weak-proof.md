@@ -26,3 +26,17 @@ The rules were chosen on those seeds. The tests are `test_copies_that_begin_toge
 
 What is left has no fix. A good change whose test fails by chance can give any finite list of results that a broken one gives, so a proof that ends is sometimes wrong.
 `test_a_service_that_flaps_at_the_worst_moments_fails_no_good_change` plays such a list, as an expected failure.
+
+## It came back in 0.7.0
+
+**Found by** the case of this bug, when it was run again on 0.7.0.
+
+**How it showed.** In a pool of under three builds, a test of main that hung in four runs in a row got a good change a confirmed failure.
+
+**Cause.** [Three timeouts in turn](../three-hangs.md) had been made a full proof, to free a small queue sooner. By that entry's own arithmetic, it fails 1 in 90 of the good changes that such a test strikes, where six timeouts fail 1 in 2,000.
+
+**Fix.** The rule is deleted, with the planning that served it. The same release's pending verdicts already free a small queue after three timeouts, and a wrong one of those returns by itself. So the rule gained time only where nobody waits behind the change, or where the operator has asked for the proof first. The audit accepts three timeouts only from a term of 0.7.0.
+
+**Test.** `test_a_good_change_that_hangs_five_times_in_a_row_is_not_failed`, and `test_three_timeouts_give_a_pending_verdict_if_a_change_waits`.
+
+**Cost.** In a pool of one build, a change that always hangs takes six timeouts in place of three if it is the last in the queue, is urgent or has returned, and under `confirm_first`. A pending proof takes three more timeouts, on spare workers.

@@ -77,8 +77,7 @@ LISTED = {
         ),
     ],
     ("core/proof/full_proof.py", "tests/stories/test_hangs_in_turn.py"): [
-        ("a good tree's hang calls for the long proof", " or HUNG in state.good_runs", ""),
-        ("so does a control's failure", "if counterevidence(proof) or", "if"),
+        ("a confirmation takes six timeouts", "TIMEOUTS, PASSES = 8, 6, 6", "TIMEOUTS, PASSES = 8, 3, 6"),
     ],
     ("core/landing/tally.py", LUCK): [
         ("a new failure takes two passes", "1 if _is_known_flake(each, flaky) else", "1 if True else"),

@@ -83,9 +83,7 @@ def test_one_pass_does_not_land_a_tree_that_has_failed_again_and_again(policy, w
 @pytest.mark.parametrize("effect", ["breaks", "hangs"])
 def test_a_good_change_survives_four_unlucky_runs_and_lands_on_as_many_passes(policy, workers, effect):
     gate = TimedStory(policy, workers=workers)
-    # See `test_hangs_in_turn` for more hangs than that in a pool of one build.
-    unlucky = 2 if (effect, workers) == ("hangs", SHARDS) else 4
-    gate.is_lucky = lambda build: build.attempt > unlucky
+    gate.is_lucky = lambda build: build.attempt > 4
     gate.approve("B", effect=effect)
     gate.finish(runs=40)
     gate.expect(merged="B")
@@ -134,7 +132,7 @@ def test_any_policy_gets_its_verdict_though_leaders_keep_changing(policy, worker
     gate.the_end()
 
 
-def test_a_change_that_always_hangs_ends_within_three_hangs_in_a_pool_of_one_build(begin):
+def test_a_change_that_always_hangs_ends_within_six_hangs_in_a_pool_of_one_build(begin):
     gate, hangs = begin(workers=2, machines=2), 0
     gate.approve("A")
     while gate.change("A").state == "queued":
@@ -143,7 +141,7 @@ def test_a_change_that_always_hangs_ends_within_three_hangs_in_a_pool_of_one_bui
         else:
             gate.shard_ends(gate.run("A"), 0, "timeout")
             hangs += 1
-    assert hangs <= 3
+    assert hangs <= 6
 
 
 def test_a_machine_that_has_aborted_a_build_is_proven_only_by_a_whole_pass():

@@ -1,4 +1,4 @@
-"""In a pool that must run a hang's builds in turn, three are enough if nothing else has hung."""
+"""In a pool that must run a hang's builds in turn, three free the queue, and six confirm the verdict."""
 
 from unittest.mock import patch
 
@@ -20,8 +20,25 @@ def timeouts_to_fail(gate: TimedStory) -> int:
 
 
 @pytest.mark.parametrize("builds", [1, 2])
-def test_a_change_that_always_hangs_costs_three_timeouts(policy, builds):
-    assert timeouts_to_fail(TimedStory(policy, workers=builds * SHARDS)) == 3
+def test_a_change_that_always_hangs_costs_six_timeouts(policy, builds):
+    assert timeouts_to_fail(TimedStory(policy, workers=builds * SHARDS)) in (6, 7)
+
+
+def test_three_timeouts_give_a_pending_verdict_if_a_change_waits(policy):
+    gate = TimedStory(policy, workers=SHARDS)
+
+    def timeouts() -> int:
+        builds = gate.world.state.builds_of(gate.change("B"))
+        return sum(each.reason == "timeout" and each.job_kind == "chain" for each in builds)
+
+    gate.approve("B", effect="hangs")
+    gate.approve("C")
+    gate.until(lambda: gate.change("B").state == "failed", runs=60)
+    assert (timeouts(), gate.change("B").confirmation) == (3, "pending")
+    gate.until(lambda: gate.change("B").confirmation == "confirmed", runs=60)
+    assert timeouts() >= 6
+    gate.finish()
+    gate.the_end()
 
 
 def test_it_takes_six_if_a_good_tree_has_just_hung():
@@ -48,11 +65,12 @@ def test_timeouts_that_can_only_be_had_on_one_of_several_machines_still_take_six
     assert sum(each.reason == "timeout" for each in gate.builds("ZB")) == 6
 
 
-def test_a_good_change_that_hangs_four_times_in_a_row_is_failed_and_then_overturned(policy):
+def test_a_good_change_that_hangs_five_times_in_a_row_is_not_failed(policy):
     gate = TimedStory(policy, workers=SHARDS)
-    gate.is_lucky = lambda build: build.attempt > 4
+    gate.is_lucky = lambda build: build.attempt > 5
     gate.approve("B", effect="hangs")
-    gate.until(lambda: gate.change("B").confirmation == "overturned", runs=60)
+    gate.finish(runs=60)
+    gate.expect(merged="B")
 
 
 @pytest.mark.parametrize("builds", [1, 2, 4])

@@ -154,7 +154,7 @@ class History:
         self.after_verdict: dict[int | None, list[Build]] = {}
         # Each has its index and its epoch. Only since format 7 does a verdict go by them.
         self.elections: list[tuple[int, int]] = []
-        self.knows_terms = False
+        self.knows_terms = self.takes_three_hangs = False
         # By version, each list of quarantined tests, with their named files.
         self.quarantines: dict[str, dict[str, list[str]]] = {}
         self.merges: list[Merge] = []
@@ -240,6 +240,8 @@ class History:
         self.epoch, self._format = event["epoch"], format
         self.elections.append((event["index"], event["epoch"]))
         self.knows_terms = format >= 7
+        # Release 0.7.0 confirmed a verdict on three timeouts, if a control had passed between each two.
+        self.takes_three_hangs = format == 7
         self.whole_results = format >= 6
 
     def _on_configured(self, event: Event) -> None:

@@ -207,7 +207,7 @@ class PendingChecks:
         otherwise = f"{what} by builds that are no failures of its tree and passes of its exact prefix"
         if findings.require("pending", is_own, otherwise) and first and control and deciding and last:
             check_steps(history, findings, Steps(first, control, deciding, last), what)
-            is_enough = is_beyond_chance(failures, [*controls]) or history.trimmed
+            is_enough = is_beyond_chance(history, failures, [*controls]) or history.trimmed
             findings.require(
                 "pending", is_enough, f"{what} with too few failures, or too few passes without it"
             )

@@ -46,7 +46,8 @@ def check_proof(history: History, findings: Findings, verdict: Event, deciding: 
         controls = history.controls.get((suspect.parent, suspect.change), ())
         passes = [each for each in controls if is_passed_control(each, suspect)]
         failures = {b for b in suspect.failures if has_failed(b) and b.quarantine == deciding.quarantine}
-        is_enough = is_beyond_chance(failures, [b for b in passes if b.quarantine == deciding.quarantine])
+        alike = [each for each in passes if each.quarantine == deciding.quarantine]
+        is_enough = is_beyond_chance(history, failures, alike)
         require(is_enough, "with too few failures, or too few passes without it")
 
 
@@ -91,10 +92,11 @@ def _has_outlasted(history: History, control: Build, failed: Build) -> bool:
     return ran_past and not (has_two_clocks and history.knows_terms)
 
 
-def is_beyond_chance(failures: set[Build], passes: list[Build]) -> bool:
+def is_beyond_chance(history: History, failures: set[Build], passes: list[Build]) -> bool:
     hangs = 2 * sum(each.endings[0]["reason"] == "timeout" for each in failures) > TIMEOUTS
-    is_often = len(failures) >= (TIMEOUTS if hangs else FAILURES) or _has_hung_in_turn(failures, passes)
-    return is_often and len(passes) >= PASSES
+    is_often = len(failures) >= (TIMEOUTS if hangs else FAILURES)
+    is_in_turn = (history.takes_three_hangs or not history.elections) and _has_hung_in_turn(failures, passes)
+    return (is_often or is_in_turn) and len(passes) >= PASSES
 
 
 def _has_hung_in_turn(failures: set[Build], passes: list[Build]) -> bool:

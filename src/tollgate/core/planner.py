@@ -32,8 +32,6 @@ RECORDS_PER_PLAN = 1000
 HURRY_FROM = 16
 # The full proof also starts spare builds, while more than one in so many workers is free.
 SPARES_FROM = 10
-# In a pool of fewer builds, three hangs in turn end sooner than six side by side.
-SIDE_BY_SIDE_FROM = 3
 # With so many queued, the first change's proof is planned only on news, or after this share of a run.
 RESTS_FROM, LONGEST_REST = 128, 0.03
 DECIDES = "It is expected to fail, and this build decides it"
@@ -298,15 +296,13 @@ class Planner:
 
     def _needs(self, suspect: Candidate, full_planner: FullProofPlanner, *, is_early: bool) -> Needs:
         """What the full proof needs. If that is expected to follow the verdict, nothing is spent on haste."""
-        is_tiny_pool = self.capacity < SIDE_BY_SIDE_FROM
         if is_early and not self.is_large:
-            return full_planner.needs_for_four_steps(is_tiny_pool=is_tiny_pool)
+            return full_planner.needs_for_four_steps()
         in_a_hurry = not is_early and (self.is_large or self.controls.holds_up(suspect) > HURRY_FROM)
         return full_planner.needs(
             in_a_hurry=in_a_hurry,
             has_copies=in_a_hurry and self.is_large and full_planner.has_failed_again,
             has_room=self.room > self.capacity // SPARES_FROM,
-            is_tiny_pool=is_tiny_pool,
             is_patient=is_early,
         )
 

@@ -107,7 +107,7 @@ class PendingProof:
             return CANT_BE_BUILT
         return ONLY_SLOW if self._hung and controls.was_only_slow(state, self._hung[-1]) else ""
 
-    def wanted(self, now: float, *, is_tiny_pool: bool) -> Wanted:
+    def wanted(self, now: float) -> Wanted:
         tried = [b for b in self._later if b.purpose == "proof" and not b.live and b.state != "cancelled"]
         if len(tried) >= DEADLY_FROM and all(each.state == "lost" for each in tried[-DEADLY_FROM:]):
             last = tried[-1].planned_at
@@ -123,7 +123,7 @@ class PendingProof:
         if is_troubled and any(each.live and each.purpose == "proof_control" for each in self._later):
             return Wanted([], None)
         full_planner = FullProofPlanner(self._proof, self._failed, now)
-        needs = full_planner.needs(in_a_hurry=False, is_tiny_pool=is_tiny_pool, is_patient=True)
+        needs = full_planner.needs(in_a_hurry=False, is_patient=True)
         lacking, wakes = max(0, needs.controls - needs.serving), [needs.next_round_at]
         if lacking and needs.controls_at > now:
             lacking, wakes = 0, [*wakes, needs.controls_at]

@@ -19,7 +19,6 @@ from tollgate.core.effects import Assemble
 from tollgate.core.explain.partner_search import LAST, RESERVE
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import Build, Probe, Purpose
-from tollgate.core.planner import SIDE_BY_SIDE_FROM
 from tollgate.core.quarantine.lists import with_list_of
 
 # A round has this many builds under way for each that has passed, the opening one included. So a broken tree
@@ -94,14 +93,13 @@ class Rebuilds:
         # A new leader has yet to count its workers, and no other build could use these.
         if workers:
             self._give_way(free_workers if now < crowded_at else 0)
-        is_tiny_pool = workers // self._shards < SIDE_BY_SIDE_FROM
         for id in self._overdue if may_start else ():
             if id not in self._live and self._pending.get(id, math.inf) <= now:
-                self._start_for_verdict(id, 1, is_tiny_pool=is_tiny_pool)
+                self._start_for_verdict(id, 1)
         if may_start and now < crowded_at:
             # A pool with room for one build has no reserve.
             reserve = min(int(self._reserve * workers), max(0, workers - self._shards))
-            self._start_some(free_workers - reserve, is_tiny_pool=is_tiny_pool)
+            self._start_some(free_workers - reserve)
         return self._next_moment(crowded_at if self._live and crowded_at > now else math.inf)
 
     def give_up(self, id: int, why: str) -> None:
@@ -219,13 +217,13 @@ class Rebuilds:
                 self._rest_until = self._ledger.now + REST_SHARE * self._state.usual_run_seconds
             self._follow_news()
 
-    def _start_some(self, free_workers: int, *, is_tiny_pool: bool) -> None:
+    def _start_some(self, free_workers: int) -> None:
         room = min(MOST_STARTS, (free_workers - self._held) // self._shards)
         is_resting = self._ledger.now < self._rest_until
         # People wait for a pending verdict, so its proof rests only while the queue may want its workers.
         for id, due in () if is_resting and self._state.queue else self._pending.items():
             if room > 0 and due <= self._ledger.now:
-                room -= self._start_for_verdict(id, room, is_tiny_pool=is_tiny_pool)
+                room -= self._start_for_verdict(id, room)
         for waiting in () if is_resting else (self._trying, self._opening):
             while waiting and room > 0:
                 if self._lacks_a_build(id := next(iter(waiting))):
@@ -234,7 +232,7 @@ class Rebuilds:
                 else:
                     del waiting[id]
 
-    def _start_for_verdict(self, id: int, room: int, *, is_tiny_pool: bool) -> int:
+    def _start_for_verdict(self, id: int, room: int) -> int:
         """Starts what a pending verdict needs, and returns how many builds that was."""
         state, appeal = self._state, self._state.appeals[id]
         purposes: list[Purpose]
@@ -242,7 +240,7 @@ class Rebuilds:
             purposes, wake_at = ["rebuild"] * self._lacking_in_round(id, appeal), None
         else:
             proof = PendingProof(state, state.changes[id], appeal)
-            purposes, wake_at = proof.wanted(self._ledger.now, is_tiny_pool=is_tiny_pool)
+            purposes, wake_at = proof.wanted(self._ledger.now)
         for purpose in purposes[:room]:
             self._start(id, purpose)
         self._pending[id] = -math.inf if len(purposes) > room else wake_at or math.inf

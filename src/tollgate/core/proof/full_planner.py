@@ -65,7 +65,6 @@ class FullProofPlanner:
         in_a_hurry: bool,
         has_copies: bool = False,
         has_room: bool = False,
-        is_tiny_pool: bool = False,
         is_patient: bool = False,
     ) -> Needs:
         """In a hurry, more builds start before the first control has shown that the prefix is sound.
@@ -83,8 +82,6 @@ class FullProofPlanner:
             needs = self._first_control(between, has_copies=has_copies)
         if control or not (is_patient and self._may_put_off_late_builds()):
             needs = needs._replace(builds=max(needs.builds, self._late_builds()))
-        if control and is_tiny_pool and full_proof.hangs_in_turn(proof) and any(full_proof.lacking(proof)):
-            return self._next_turn()
         is_likely = control or (in_a_hurry and self.has_failed_again and not self._has_failing_control())
         run = control.seconds if control else state.trend.median_run_seconds
         # One such result may be a flake. With more, haste would only crowd the failures into one bad spell.
@@ -97,14 +94,14 @@ class FullProofPlanner:
             return self._with_spare_round(needs, ROUND_GAP * run) if spares else needs
         return self._with_round(needs, gap * run, spares) if is_likely else needs
 
-    def needs_for_four_steps(self, *, is_tiny_pool: bool) -> Needs:
+    def needs_for_four_steps(self) -> Needs:
         """What a verdict needs that comes before the full proof's counts. See `early_verdict`."""
         proof = self._proof
         between = [each for each in self._controls if proof.failure_before(each)]
         passed = [each for each in between if each.state == "passed"]
         control = min(passed, key=lambda each: each.ended_index, default=None)
-        if not control or (is_tiny_pool and full_proof.hangs_in_turn(proof)):
-            return self.needs(in_a_hurry=False, is_tiny_pool=is_tiny_pool)
+        if not control:
+            return self.needs(in_a_hurry=False)
         needs = self._after(control, has_copies=False)
         return needs._replace(
             builds=max(needs.builds, early_verdict.lacking_for_four_steps(proof, self._live))
@@ -162,15 +159,6 @@ class FullProofPlanner:
         just_in_time = deciding_starts_at + fails_after - run
         serving = self._serving(min(just_in_time, self._now))
         return Needs(0, serving, 1, just_in_time + MARGIN * max(run, fails_after))
-
-    def _next_turn(self) -> Needs:
-        """For a hang, one build at a time, since each costs a whole limit."""
-        failures, _ = full_proof.lacking(self._proof)
-        if any(each.live for each in self._proof.tries):
-            return Needs()
-        if not self._proof.passed_after(self._proof.failures[-1]) or not failures:
-            return self._one_control()
-        return Needs(1)
 
     def _with_round(self, needs: Needs, gap: float, spares: int) -> Needs:
         """Adds what the full proof lacks, if its next round is due."""

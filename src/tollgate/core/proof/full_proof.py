@@ -18,8 +18,6 @@ from tollgate.core.state import State
 FAILURES, TIMEOUTS, PASSES = 8, 6, 6
 # So many failures must begin after a control has passed. One outage may have caused all the earlier ones.
 LATE_FAILURES = 3
-# So many timeouts are enough if a control has passed between each two. See journal/three-hangs.md.
-TIMEOUTS_IN_TURN = 3
 # Each result that speaks for the suspect calls for so many more failures, and for one more passed control.
 MORE_FAILURES = 4
 # It takes so many of both if the test fails half of all runs, or if all failures were on one machine.
@@ -49,8 +47,6 @@ def lacking(proof: Proof) -> tuple[int, int]:
     failures, least = proof.failures, _least(proof)
     hangs, against = mostly_hangs(proof), counterevidence(proof)
     to_fail = min(max(least, TIMEOUTS if hangs else FAILURES) + MORE_FAILURES * against, MOST_FAILURES)
-    if hangs_in_turn(proof):
-        to_fail = TIMEOUTS_IN_TURN
     to_pass = min(max(least, PASSES) + against, MOST_PASSES)
     failed, passed = times_counted(proof, failures), times_counted(proof, proof.passed_controls)
     return max(0, to_fail - failed), max(0, to_pass - passed)
@@ -64,7 +60,7 @@ def times_counted(proof: Proof, builds: Sequence[Build]) -> int:
 
 def lacking_late(proof: Proof, hoped_for: Sequence[Build] = ()) -> int:
     """How many more failures must begin after a control's pass, if the builds that are `hoped_for` fail."""
-    return 0 if hangs_in_turn(proof) else max(0, LATE_FAILURES - late_failures(proof, hoped_for))
+    return max(0, LATE_FAILURES - late_failures(proof, hoped_for))
 
 
 def late_failures(proof: Proof, hoped_for: Sequence[Build]) -> int:
@@ -83,20 +79,6 @@ def late_failures(proof: Proof, hoped_for: Sequence[Build]) -> int:
 def _may_soon_pass(build: Build, controls: Sequence[Build]) -> bool:
     is_overtaken = any(each.started_index > build.started_index for each in controls)
     return build.state == "running" and not (build.excused or build.symptoms or is_overtaken)
-
-
-def hangs_in_turn(proof: Proof) -> bool:
-    """Whether it alone has hung, each time after a control's pass, so that each would take its own outage."""
-    state, failures = proof.state, proof.failures
-    if any(each.reason != "timeout" for each in failures) or HUNG in state.good_runs:
-        return False
-    if counterevidence(proof) or untried_machine(proof):
-        return False
-    tries = [*failures, *(each for each in proof.tries if each.state == "running")]
-    return all(
-        any(begins_after(later, control) for control in proof.passed_after(earlier))
-        for earlier, later in pairwise(tries[:TIMEOUTS_IN_TURN])
-    )
 
 
 def times_begun(builds: Sequence[Build]) -> int:

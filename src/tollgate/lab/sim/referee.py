@@ -25,7 +25,7 @@ from tollgate.lab.sim.side_referee import SideReferee
 from tollgate.lab.sim.workers import Run, Workers
 
 # What the full proof takes at least.
-FAILURES, TIMEOUTS, TIMEOUTS_IN_TURN, PASSES, LATE_FAILURES = 8, 6, 3, 6, 3
+FAILURES, TIMEOUTS, PASSES, LATE_FAILURES = 8, 6, 6, 3
 
 
 @dataclass
@@ -56,14 +56,6 @@ class _Prefix:
 
 def _later_parts(landing: Json) -> list[Json]:
     return [part for each in landing.get("sequels", ()) for part in (*each["rejections"], *each["steps"])]
-
-
-def _hangs_in_turn(tries: list[Attempt], passes: list[Attempt]) -> int:
-    """How many of its timeouts follow one another with a whole control's pass between each two."""
-    hangs, turns, after = [each for each in tries if each.reason == "timeout"], 0, 0
-    while ends := [each.ended for each in (passes if turns % 2 else hangs) if each.started > after]:
-        turns, after = turns + 1, min(ends)
-    return (turns + 1) // 2
 
 
 class Referee:
@@ -714,16 +706,9 @@ class Referee:
         failures = [each.reason for each in evidence.tries if each.has_failed]
         passes = [each for each in evidence.controls if each.state == "passed"]
         to_fail, to_pass = (TIMEOUTS if 2 * failures.count("timeout") > TIMEOUTS else FAILURES), PASSES
-        if _hangs_in_turn(evidence.tries, passes) >= TIMEOUTS_IN_TURN:
-            to_fail = TIMEOUTS_IN_TURN
-        else:
-            passed = min(each.ended for each in passes)
-            late = sum(each.has_failed and each.started > passed for each in evidence.tries)
-            promise(
-                3,
-                late >= LATE_FAILURES,
-                "an outage and a flake may explain these failures",
-            )
+        passed = min(each.ended for each in passes)
+        late = sum(each.has_failed and each.started > passed for each in evidence.tries)
+        promise(3, late >= LATE_FAILURES, "an outage and a flake may explain these failures")
         is_enough = len(failures) >= to_fail and len(passes) >= to_pass
         promise(3, is_enough, f"chance may have failed change {evidence.deciding.path.last}")
 
