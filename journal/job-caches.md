@@ -1,10 +1,34 @@
 # Which caches outlast a job
 
-## The problem
+**None does, unless the operator lists it.** A job reads the account's caches through its copy of the home, and what it adds ends with it.
+
+## Why the shared caches went
+
+Release 0.7.0 shared the caches that seemed to go by content, and lent the others to one job at a time after weeding them. Independent, model-run testers then got a wrong verdict out of Go, ccache, pip, uv, Cargo, Maven, npm and Bun, and more out of the lending itself (bugs [282](bugs/282-gos-shared-build-cache.md) to [286](bugs/286-cache-behind-two-links.md)). Each tool's key leaves out something that a tree controls. Builds of main read the same entries, so no control noticed.
+
+| Option | Outcome |
+| --- | --- |
+| Weed more | Several of the finds were first mended that way. Each took a guess about one release of one tool, and Go's header and pip's settings leave no trace to weed by. |
+| Keep only what a tree that landed wrote | Not built. In five of the finds, a harmless change that landed had filled the cache. |
+| **Share nothing, and let jobs read the account's caches** | Chosen. A job has exactly what a fresh clone on that machine has. It deleted over 500 lines. |
+
+Our wrong guess in 0.7.0 was that sharing nothing makes every build cold. The overlay that already protected the home also shows whatever one run by hand has left there.
+
+A job that is not sealed used to have all of `~/.cache`, for the sake of locks. That is every job with Docker in reach, so it now gets a copy too. It runs alone on its host, and needs no lock against other jobs.
+
+## What it costs
+
+`experiments/cache_costs.py` times a suite cold, warmed and listed.
+
+## The design of 0.7.0
+
+The rest of this entry describes it. [The experiments](../experiments/README.md) say where its code is.
+
+### The problem
 
 Up to 0.6.0, all of `~/.cache` and the repositories of Maven, Ivy and NuGet were shared. Those go by name, so a change could pass on what a failed one had installed. But a job that downloads everything anew is too slow to use.
 
-## Options
+### Options
 
 These were weighed on paper. Only the last was built.
 
@@ -24,7 +48,7 @@ A lent cache is an overlay on the account's own, so what the operator has put th
 
 Second builds were tried under real Go, npm, pip and uv, in `tests/worker/test_tool_caches.py`, and under Cargo, Maven, Gradle, Bazel and ccache, in `large_tools.py`. None downloaded or compiled again.
 
-## Wrong guesses
+### Wrong guesses
 
 An independent, model-run tester found these. [A later reading](reading-against-documents-0.7.0.md) found more.
 
@@ -33,7 +57,7 @@ An independent, model-run tester found these. [A later reading](reading-against-
 - Go's build cache also holds the results of tests, under a key that leaves out what a test starts. A change that broke only such a script landed as `(cached)`. Those results now expire before each job that does not declare `selects_tests`. That costs such a job the tests of unchanged packages, and no compiling.
 - "By content" is true of Go's modules and uv's downloads only while a version never changes. A job that publishes to a registry of its own breaks that, as the next section shows.
 
-## A job's own registry
+### A job's own registry
 
 Two jobs each served a package of one version on one port, and installed it. We had thought that four tools kept the first. All seven did, pip and npm only if the server allowed caching.
 

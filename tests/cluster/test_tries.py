@@ -149,12 +149,12 @@ def test_a_try_leaves_nothing_that_a_deciding_build_can_read(gate, project, tmp_
     places = " ".join([*(f"~/{name}" for name in caches), "~", "/tmp", "/var/tmp", "/dev/shm", ".", ".git"])
     (shown := tmp_path / "shown").mkdir()
     api = up(gate, "--workers", 1, HOME=str(home), XDG_CACHE_HOME="", TOLLGATE_SHOW=str(shown))
-    plant = f"for at in {places} {shown}; do echo x >$at/planted || exit; done; ls ~/go/pkg/the-machines"
+    plant = f"for at in {places} {shown}; do mkdir -p $at; echo x >$at/planted || exit; done"
+    plant += "; ls ~/go/pkg/the-machines"
     tried = project.branch("plant", {"probe.sh": plant, "marker": uuid.uuid4().hex})
     marker = project.git("rev-parse", "HEAD:marker")
     gate.cli("try", tried, "--wait")
-    # Tries keep their own caches warm.
-    gate.cli("try", project.branch("warm", {"probe.sh": "ls ~/.cache/go-build/planted"}), "--wait")
+    gate.cli("try", project.branch("again", {"probe.sh": "! ls ~/.cache/go-build/planted"}), "--wait")
     search = f"for at in {places} {shown}; do ! ls $at/planted || exit; done; ! git cat-file -e {marker}"
     assert api.endings(api.approve(project.branch("search", {"probe.sh": search}))) == ["merged"]
     assert not [*home.glob("**/planted")]

@@ -52,12 +52,7 @@ LISTED = [
     (
         "worker/sandbox/sandbox.py",
         GATE_FOLDERS,
-        (
-            "each repository has its own home caches",
-            "self.user, self._own_caches, ",
-            "self.user, None, ",
-        ),
-        ("and its own secrets", " or is_anothers(name, value, self._tenant)", ""),
+        ("each repository has its own secrets", " or is_anothers(name, value, self._tenant)", ""),
     ),
     (
         "installation/front.py",

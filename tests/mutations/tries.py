@@ -41,7 +41,6 @@ LISTED = {
     ("worker/sandbox/sandbox.py", CLUSTER): [
         ("a try gets no file of secrets", "confined.withhold_secret_files(mounts)", "pass"),
         ("a try gets no port", "self.confined.ports if self.confined else None", "None"),
-        ("a try writes no shared cache", ", self._tries_caches)", ")"),
     ],
     ("worker/sandbox/confined.py", WORKER): [
         ("a try gets no socket", "for path in found if is_within(path, self.shown)", "for path in found")

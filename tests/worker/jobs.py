@@ -45,7 +45,7 @@ def shell_runner(
     cache = ObjectCache(worker / "cache", None, None)
     sandbox = Sandbox(isolation, worker, folder / "tokens")
     if confinement:
-        sandbox = sandbox.for_try(confinement, job, worker / "caches" / "of-tries")
+        sandbox = sandbox.for_try(confinement, job)
     return ShellRunner(assignment, Workspace(cache, worker), sandbox)
 
 

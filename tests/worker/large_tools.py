@@ -174,13 +174,25 @@ def pom(name, rest=""):
         <artifactId>{name}</artifactId><version>1</version><packaging>pom</packaging>{rest}</project>"""
 
 
-async def test_a_second_build_of_maven_downloads_nothing(tmp_path, registry):  # noqa: F811
+def cache(folder, *, is_listed):
+    """Returns how to run the first job, which fills it, and how to run later ones."""
+    folder.mkdir(parents=True, exist_ok=True)
+    return [Isolation(show=(folder,))] * 2 if is_listed else [Isolation(enabled=False), Isolation()]
+
+
+EITHER_WAY = pytest.mark.parametrize("is_listed", [False, True], ids=["warmed", "listed"])
+
+
+@EITHER_WAY
+async def test_a_second_build_of_maven_downloads_nothing(tmp_path, home, registry, is_listed):  # noqa: F811
     write(registry.folder / "warm/example/parent/1/parent-1.pom", pom("parent"))
     needs = f"""<parent><groupId>warm.example</groupId><artifactId>parent</artifactId><version>1</version>
         </parent><repositories><repository><id>own</id><url>{registry.url}</url></repository></repositories>"""
-    for worker in "ab":
+    command = "mvn -B -Dmaven.repo.local=$HOME/.m2/repository validate"
+    for worker, isolation in zip("ab", cache(home / ".m2", is_listed=is_listed), strict=True):
         registry.asked.clear()
-        await output_of(project(tmp_path / worker, {"pom.xml": pom("child", needs)}), "mvn -B validate")
+        folder = project(tmp_path / worker, {"pom.xml": pom("child", needs)})
+        await output_of(folder, command, isolation=isolation)
         assert bool(registry.asked) == (worker == "a")
 
 
@@ -190,15 +202,17 @@ async def test_so_does_one_of_gradle_even_beside_another(tmp_path, registry):  #
         configurations {{ all_ }}
         dependencies {{ all_ 'warm.example:lib:1' }}
         tasks.register('t') {{ def files = configurations.all_; doLast {{ println files.files }} }}"""
-    folders = [project(tmp_path / worker, {"build.gradle": script}) for worker in "abcd"]
-    await asyncio.gather(*(output_of(folder, "gradle --no-daemon t") for folder in folders[:2]))
+    folders = [project(tmp_path / worker, {"build.gradle": script}) for worker in "abc"]
+    command = "gradle --no-daemon -g ~/.gradle t"
+    await output_of(folders[0], command, isolation=Isolation(enabled=False))
     assert registry.asked
     registry.asked.clear()
-    await asyncio.gather(*(output_of(folder, "gradle --no-daemon t") for folder in folders[2:]))
+    await asyncio.gather(*(output_of(folder, command) for folder in folders[1:]))
     assert registry.asked == []
 
 
-async def test_and_one_of_cargo(tmp_path, registry, monkeypatch):  # noqa: F811
+@EITHER_WAY
+async def test_and_one_of_cargo(tmp_path, home, registry, monkeypatch, is_listed):  # noqa: F811
     monkeypatch.delenv("CARGO_HOME", raising=False)
     crate = write(registry.folder / "crates/lib1/1.0.0/download")
     manifest = '[package]\nname = "{}"\nversion = "1.0.0"\n'
@@ -212,8 +226,9 @@ async def test_and_one_of_cargo(tmp_path, registry, monkeypatch):  # noqa: F811
         ".cargo/config.toml": f'[registries.own]\nindex = "sparse+{registry.url}/"',
         "src/lib.rs": "",
     }
-    await output_of(project(tmp_path / "a", files), "cargo build")
-    await output_of(project(tmp_path / "b", files), "cargo build --offline")
+    first, later = cache(home / ".cargo", is_listed=is_listed)
+    await output_of(project(tmp_path / "a", files), "cargo build", isolation=first)
+    await output_of(project(tmp_path / "b", files), "cargo build --offline", isolation=later)
 
 
 def crate_for_cargo(folder, url, value):
@@ -272,32 +287,37 @@ async def test_gradle_runs_an_init_script_without_its_logins(tmp_path, home):  #
     assert "<me:>" in await output_of(project(tmp_path, {"build.gradle": script}), command)
 
 
-async def test_a_second_build_of_bazel_runs_no_action_again(tmp_path):
+async def test_a_second_build_of_bazel_runs_no_action_again(tmp_path, home):  # noqa: F811
     rule = 'genrule(name = "a", outs = ["a.txt"], cmd = "echo the action ran; touch $@")'
     folder = project(tmp_path, {"WORKSPACE": "", "BUILD": rule, "p/BUILD": 'platform(name = "p")'})
     # That is the usual place, which conda's wrapper would move.
     command = "bazel --batch --output_user_root=$HOME/.cache/bazel/_bazel_$(id -un)"
     command += " build --action_env=LD_LIBRARY_PATH --noenable_bzlmod --host_platform=//p"
     command += " --spawn_strategy=local //:a"
-    assert ["the action ran" in await output_of(folder, command) for _ in range(2)] == [True, False]
+    for has_run, isolation in zip([True, False], cache(home / ".cache/bazel", is_listed=True), strict=True):
+        assert ("the action ran" in await output_of(folder, command, isolation=isolation)) == has_run
 
 
-async def test_and_one_of_ccache_compiles_nothing(tmp_path):
-    for worker in "ab":
+@EITHER_WAY
+async def test_and_one_of_ccache_compiles_nothing(tmp_path, home, is_listed):  # noqa: F811
+    for worker, isolation in zip("ab", cache(home / ".cache", is_listed=is_listed), strict=True):
         folder = project(tmp_path / worker, {"a.c": "int main() { return 0; }"})
-        statistics = await output_of(folder, "ccache -z; ccache cc -c a.c; ccache --print-stats")
+        statistics = await output_of(
+            folder, "ccache -z; ccache cc -c a.c; ccache --print-stats", isolation=isolation
+        )
         assert f"\ncache_miss\t{int(worker == 'a')}\n" in statistics
 
 
 @pytest.mark.parametrize("tool", ["ccache", "sccache"])
-async def test_a_cached_compiler_sees_a_new_header_that_hides_an_old_one(tmp_path, tool):
+async def test_a_cached_compiler_sees_a_new_header_that_hides_an_old_one(tmp_path, home, tool):  # noqa: F811
     files = {"a.c": '#include "a.h"', "near/other.h": "", "far/a.h": "int a;"}
     folder = project(tmp_path, files)
     # Both tools distrust a file that is only a second old.
     command = f"sleep 2; {tool} cc -Inear -Ifar -c a.c 2>&1; :"
-    assert "error" not in await output_of(folder, command)
+    listed, _ = cache(home / ".cache", is_listed=True)
+    assert "error" not in await output_of(folder, command, isolation=listed)
     project(tmp_path, {"near/a.h": "#error broken"})
-    assert "broken" in await output_of(folder, command)
+    assert "broken" in await output_of(folder, command, isolation=listed)
 
 
 OWN_STORE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it can't link from the home")
@@ -308,7 +328,8 @@ OWN_STORE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it can
     [pytest.param("", marks=OWN_STORE), "--store-dir ~/.local/share/pnpm/store"],
     ids=["plain", "remedy"],
 )
-async def test_pnpms_store_lasts(tmp_path, remedy):
+async def test_pnpms_listed_store_lasts(tmp_path, home, remedy):  # noqa: F811
+    listed, _ = cache(home / ".local/share/pnpm/store", is_listed=True)
     store = f'"$(pnpm store path {remedy})"'
-    await output_of(tmp_path / "a", f"mkdir -p {store} && touch {store}/kept")
-    assert "kept" in await output_of(tmp_path / "b", f"ls {store}; :")
+    await output_of(tmp_path / "a", f"mkdir -p {store} && touch {store}/kept", isolation=listed)
+    assert "kept" in await output_of(tmp_path / "b", f"ls {store}; :", isolation=listed)

@@ -225,6 +225,8 @@ async def test_a_job_cannot_replace_that_folder_in_a_shared_home_that_is_not_ref
     (cache := shared_home / ".cache").mkdir()
     shutil.chown(cache, "nobody")
     command = "mv ~/.cache/git ~/.cache/moved; mkdir -p ~/.cache/git/credential; touch ~/.cache/new"
-    await output_of(shared_home.parent, command, isolation=Isolation(user="nobody"), sealed=False)
+    await output_of(
+        shared_home.parent, command, isolation=Isolation(user="nobody", show=(cache,)), sealed=False
+    )
     assert (cache / "new").exists()
     assert (cache / "git/credential").stat().st_uid == 0

@@ -10,7 +10,7 @@ from tests.worker.test_sandbox import home, write  # noqa: F401
 from tollgate.base.gates import Tenant
 from tollgate.packs.faults import DiskFull, TreeFault
 from tollgate.worker.cache.cache import ObjectCache
-from tollgate.worker.gate_folders import CACHE, REPOSITORIES, UNUSED_SECONDS, GateFolders
+from tollgate.worker.gate_folders import CACHE, UNUSED_SECONDS, GateFolders
 from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.shard import Host
 from tollgate.worker.shell.runner import ShellRunner
@@ -55,7 +55,7 @@ async def test_a_job_finds_only_its_own_gates_checkout_and_objects(folders, tmp_
 
 
 @pytest.mark.parametrize("link", [None, "disk/cache", "scratch/cache"])
-async def test_the_homes_caches_last_for_each_repository_apart(folders, tmp_path, link):
+async def test_no_repositorys_job_reads_what_another_has_cached(folders, tmp_path, link):
     if link:
         (tmp_path / "disk").mkdir()
         (tmp_path / "scratch").symlink_to("disk")
@@ -63,12 +63,12 @@ async def test_the_homes_caches_last_for_each_repository_apart(folders, tmp_path
         (tmp_path / "home/.cache").symlink_to(tmp_path / link)
     write(tmp_path / "home/.gradle/caches/jar", "")
     files = "~/.cache/go-build/seen ~/.gradle/caches/seen"
-    command = f"for f in {files}; do echo ${{TOLLGATE_GATE:-main}} >>$f; cat $f; done"
+    command = f"for f in {files}; do mkdir -p ${{f%/*}}; echo ${{TOLLGATE_GATE:-main}} >>$f; cat $f; done"
     seen = [
         await words_of(folders, tmp_path, gate, command)
         for gate in ("default", "tools", "site", "release", "tools")
     ]
-    assert seen == [each * 2 for each in (["main"], ["tools"], ["site"], ["main", "release"], ["tools"] * 2)]
+    assert seen == [each * 2 for each in (["main"], ["tools"], ["site"], ["release"], ["tools"])]
 
 
 def test_a_secret_goes_only_to_the_repository_that_lists_it_or_else_to_the_default_gates(
@@ -114,17 +114,3 @@ async def test_a_full_disk_counts_against_a_tree_only_once_the_other_gates_files
         _, own = await enter(folders, "tools")
         with pytest.raises(fault):
             await own.after_job(failed=True, ran_out=True)
-
-
-async def test_so_must_another_repositorys_home_caches_be_unless_its_job_runs(folders):
-    host, theirs = await enter(folders, "tools")
-    async with host.sandbox.launch(theirs.checkout, [], sealed=True):
-        cached = write(host.dir / REPOSITORIES / "1/large")
-        await theirs.give_up_all_room()
-        await (await enter(folders, "default"))[1].give_up_all_room()
-        assert cached.exists()
-    for fault in (DiskFull, TreeFault):
-        _, own = await enter(folders, "default")
-        with pytest.raises(fault):
-            await own.after_job(failed=True, ran_out=True)
-    assert not cached.exists()

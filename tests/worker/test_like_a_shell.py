@@ -295,14 +295,14 @@ async def test_files_move_between_the_checkout_and_a_listed_folder(tmp_path, mon
     assert await start(tmp_path, command)[0] == JobResult(True)
 
 
-def test_a_cache_that_was_moved_out_of_the_home_is_linked_and_renamed_into(tmp_path, monkeypatch):
+def test_a_listed_cache_outside_the_home_is_linked_and_renamed_into(tmp_path, monkeypatch):
     """By a job that is not sealed, and can't switch accounts."""
     make_home(tmp_path, monkeypatch)
     (tmp_path / "cache").mkdir()
     (tmp_path / "home/.cache").symlink_to(tmp_path / "cache")
     monkeypatch.delenv("TOLLGATE_SHOW")
     command = f"{MOVE} $(mktemp) ~/.cache/file && ln ~/.cache/file linked"
-    assert passes_in_user_namespace(1000, tmp_path, command, sealed=False)
+    assert passes_in_user_namespace(1000, tmp_path, command, tmp_path / "cache", sealed=False)
     assert (tmp_path / "cache/file").exists()
 
 
@@ -320,7 +320,7 @@ async def test_a_job_of_another_account_has_its_own_home_too(monkeypatch, has_mo
         account = pwd.struct_passwd((*pwd.getpwnam("nobody")[:5], f"{folder}/home", "/bin/sh"))
         monkeypatch.setattr(pwd, "getpwnam", lambda _: account)
         command = "cd; for file in new .local/new .profile .ccache/kept; do echo x >> $file || exit; done"
-        job, output = start(folder, command, Isolation(user="nobody"))
+        job, output = start(folder, command, Isolation(user="nobody", show=(folder / "home/.ccache",)))
         assert await job == JobResult(True), output
         written = [path for path in (folder / "home").rglob("*") if path.is_file() and path.read_text()]
         assert written == [folder / "home/.ccache/kept"]

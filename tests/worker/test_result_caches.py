@@ -56,9 +56,10 @@ def compiled(tmp_path_factory):
 
 
 @pytest.fixture
-def module(tmp_path, home, compiled):
-    """A checkout with a Go module, whose test fails while the file `down` exists."""
+def module(tmp_path, home, compiled, monkeypatch):
+    """A checkout with a Go module, whose test fails while the file `down` exists. Its cache is listed."""
     shutil.copytree(compiled, home / ".cache/go-build")
+    monkeypatch.setenv("TOLLGATE_SHOW", f"{tmp_path}:{home}/.cache")
     (folder := tmp_path / "worker/checkout/a").mkdir(parents=True)
     (folder / "go.mod").write_text("module a\ngo 1.19\n")
     (folder / "a_test.go").write_text(GO_TEST % (tmp_path / "down"))
@@ -112,6 +113,7 @@ async def test_nor_one_that_a_neighbour_has_kept_since_it_began(tmp_path, module
 
 async def test_also_with_a_cache_that_the_worker_names(tmp_path, home, module, isolation, monkeypatch):
     monkeypatch.setenv("GOCACHE", str((home / ".cache/go-build").rename(tmp_path / "elsewhere")))
+    monkeypatch.setenv("TOLLGATE_SHOW", f"{tmp_path}:{tmp_path}/elsewhere")
     monkeypatch.setenv("GOFLAGS", "-tags=own")
     await assert_only_main_sees_an_outage(tmp_path, "cd a; go test ./...", isolation)
 

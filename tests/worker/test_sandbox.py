@@ -83,12 +83,12 @@ async def test_the_configuration_beside_the_tokens_says_what_else_to_hide(tmp_pa
     assert SECRET not in seen and "the-password" not in seen
 
 
-async def test_the_rest_of_the_machine_stays_as_it_is_for_a_job_that_is_not_sealed(tmp_path, home):
+async def test_the_rest_of_the_machine_stays_as_it_is_for_a_job_that_is_not_sealed(tmp_path):
     write(tmp_path / "worker/cache/object", "cached\n")
-    command = """set -e; echo kept | tee ~/.cache/file > $OUTSIDE/file; ln $OUTSIDE/file $OUTSIDE/linked
+    command = """set -e; echo kept > $OUTSIDE/file; ln $OUTSIDE/file $OUTSIDE/linked
         echo made > file; cd $OUTSIDE/worker; cat cache/object; touch cache/object 2>&- || id -u"""
     assert await output_of(tmp_path, command, sealed=False) == f"cached\n{os.getuid()}\n"
-    assert (tmp_path / "linked").read_text() == (home / ".cache/file").read_text() == "kept\n"
+    assert (tmp_path / "linked").read_text() == "kept\n"
     assert (tmp_path / "worker/checkout/file").read_text() == "made\n"
 
 
@@ -133,13 +133,13 @@ async def test_what_a_job_writes_in_the_home_ends_with_it(tmp_path, home, name, 
     assert not (tmp_path / "worker/scratch").exists()
 
 
-async def test_a_job_finds_the_homes_files_and_keeps_its_caches_and_what_is_shown(tmp_path, home):
+async def test_a_job_finds_the_homes_files_and_keeps_what_is_shown(tmp_path, home):
     kept = [write(home / name, "") for name in (".cache/go-build/a", ".m2/wrapper/a", "shown/a")]
     write(home / ".m2/settings.xml", "settings\n")
     write(home / "large", "x" * 2**21)
     (home / "link").symlink_to(".m2")
     command = f"cat ~/link/settings.xml; wc -c < ~/large; echo kept | tee {' '.join(map(str, kept))}"
-    seen = await output_of(tmp_path, command, isolation=Isolation(show=(home / "shown",)))
+    seen = await output_of(tmp_path, command, isolation=Isolation(show=tuple(each.parent for each in kept)))
     assert seen == f"settings\n{2**21}\nkept\n"
     assert {path.read_text() for path in kept} == {"kept\n"}
 
@@ -151,16 +151,10 @@ async def test_a_job_cannot_point_a_shared_folder_at_the_rest_of_the_home(tmp_pa
     write(home / "settings/file", "")
     isolation = Isolation(show=(cache,) * shown)
     await output_of(tmp_path, "touch ~/.ccache/kept", isolation=isolation)
-    assert (cache / "kept").exists()
+    assert (cache / "kept").exists() == shown
     await output_of(tmp_path, f"rm -r {cache} && ln -s ~/settings {cache}; true", isolation=isolation)
     await output_of(tmp_path, "echo planted > ~/settings/file", isolation=isolation)
     assert (home / "settings/file").read_text() == ""
-
-
-async def test_jobs_that_share_cargos_clones_share_its_locks(tmp_path, home):
-    (home / ".cargo/git").mkdir(parents=True)
-    await output_of(tmp_path, "echo shared | tee ~/.cargo/.package-cache ~/.cargo/.package-cache-mutate")
-    assert [path.read_text() for path in home.glob(".cargo/.package*")] == ["shared\n"] * 2
 
 
 async def test_a_tool_that_a_job_installs_goes_together_with_its_record(tmp_path, home, monkeypatch):
@@ -222,11 +216,11 @@ def test_an_ordinary_accounts_job_can_write_beside_a_volume_in_its_home(tmp_path
     volume = write(home / ".gradle/wrapper/mount point").parent
     script = (
         "import asyncio, pathlib, sys; from tests.worker.jobs import run, shell_runner\n"
-        "runner = shell_runner(pathlib.Path(sys.argv[1]), 'cd ~/.gradle && touch daemon wrapper/kept')\n"
+        "runner = shell_runner(pathlib.Path(sys.argv[1]), 'cd ~/.gradle && touch daemon wrapper/new')\n"
         "sys.exit(not asyncio.run(run(runner, print)).passed)"
     )
     ordinary = "unshare --map-user=1000 --map-group=1000"
-    steps = f'mount -t tmpfs tmpfs {volume} && {ordinary} "$@" && test -e {volume}/kept'
+    steps = f'mount -t tmpfs tmpfs {volume} && {ordinary} "$@" && ! test -e {volume}/new'
     command = ["unshare", "--mount", "sh", "-c", steps, "sh", sys.executable, "-c", script, tmp_path]
     subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
     assert not (home / ".gradle/daemon").exists()
@@ -314,7 +308,7 @@ async def test_gits_store_of_passwords_stays_hidden_when_git_writes_it_anew(tmp_
     command = """touch $OUTSIDE/began; until [ -e $OUTSIDE/written ]; do sleep 0.02; done
         cat ~/.git-credentials; echo kept > ~/.ccache/file"""
     (home / ".ccache").mkdir()
-    job, output = start(tmp_path, command)
+    job, output = start(tmp_path, command, Isolation(show=(home / ".ccache",)))
     await until((tmp_path / "began").exists)
     approval = f"protocol=https\nhost=localhost\nusername=me\npassword={SECRET}\n"
     subprocess.run(["git", "credential", "approve"], input=approval.encode(), check=True)  # noqa: ASYNC221
@@ -413,7 +407,8 @@ async def test_a_job_cannot_change_the_gates_python_through_the_cache_that_it_ca
     monkeypatch.setattr(sys, "pycache_prefix", str(home / ".cache/compiled"))
     monkeypatch.setitem(sys.modules, "library", SimpleNamespace(__file__=str(installed)))
     shell_runner(tmp_path, "").sandbox.declare()
-    await output_of(tmp_path, "cd ~/.cache; mkdir -p compiled; echo x | tee uv/library.py compiled/planted")
+    command = "cd ~/.cache; mkdir -p compiled; echo x | tee uv/library.py compiled/planted"
+    await output_of(tmp_path, command, isolation=Isolation(show=(home / ".cache",)))
     assert installed.read_text() == "as released" and not (home / ".cache/compiled/planted").exists()
 
 

@@ -1,4 +1,4 @@
-"""Second builds are warm, and get nothing by name that an earlier job has put in a cache.
+"""A job reads the account's caches, and gets nothing that an earlier job has put in one that is not listed.
 
 `large_tools.py` has the same for tools that the suite does not install.
 """
@@ -8,8 +8,8 @@ import functools
 import http.server
 import io
 import json
+import os
 import shutil
-import socket
 import sys
 import tarfile
 import threading
@@ -22,9 +22,7 @@ from tests.worker.jobs import start
 from tests.worker.test_sandbox import SECRET, home, output_of, write  # noqa: F401
 from tollgate.local.ports import reserve_ports
 from tollgate.worker.runner import JobResult
-from tollgate.worker.sandbox import pruning
-from tollgate.worker.sandbox.caches import CACHES, account_store
-from tollgate.worker.sandbox.pruning import OwnServers
+from tollgate.worker.sandbox.isolation import Isolation
 
 pytestmark = pytest.mark.usefixtures("home")
 NPM_OPTIONS = "--no-audit --no-fund --no-update-notifier"
@@ -33,8 +31,24 @@ NPM_OPTIONS = "--no-audit --no-fund --no-update-notifier"
 @pytest.fixture(autouse=True)
 def usual_places(monkeypatch):
     monkeypatch.delenv("TOLLGATE_SHOW")
-    for variable in {each.partition("/")[0] for cache in CACHES for each in cache.moved_by}:
+    for variable in [name for name in os.environ if "CACHE" in name.upper()]:
+        monkeypatch.delenv(variable)
+    for variable in ("GOPATH", "CARGO_HOME", "GRADLE_USER_HOME", "PNPM_HOME"):
         monkeypatch.delenv(variable, raising=False)
+
+
+@pytest.fixture(params=["by hand", "in a listed cache"])
+def warm(request, tmp_path, home):  # noqa: F811
+    """It runs a command so that the caches keep what it adds, and returns how later jobs are isolated."""
+
+    async def run(command, cache):
+        (home / cache).mkdir(parents=True)
+        listed = Isolation(show=(home / cache,))
+        first, later = (Isolation(enabled=False), Isolation()) if request.param == "by hand" else [listed] * 2
+        await output_of(tmp_path / "first", command, isolation=first)
+        return later
+
+    return run
 
 
 def needs(program):
@@ -70,51 +84,49 @@ def pack(file, files):
             archive.addfile(entry, io.BytesIO(text.encode()))
 
 
+PLACES = (
+    *(".cache/go-build", "go/pkg/mod", ".cargo/registry", ".cargo/git", ".npm/_cacache", ".cache/pip/http"),
+    *(
+        ".cache/uv/archive-v0",
+        ".gradle/caches",
+        ".gradle/wrapper",
+        ".cache/bazel",
+        ".cache/ccache",
+        ".ccache",
+    ),
+    *(".cache/sccache", ".m2/repository", ".m2/wrapper", ".bun/install/cache", ".yarn/berry/cache"),
+    *(".local/share/pnpm/store", ".ccache", ".cache/any"),
+)
+
+
 @pytest.mark.parametrize("exists", [False, True])
-@pytest.mark.parametrize(
-    "place",
-    [
-        *(
-            ".cache/go-build",
-            "go/pkg/mod",
-            ".cargo/registry",
-            ".cargo/git",
-            ".npm/_cacache",
-            ".cache/pip/http",
-        ),
-        *(".cache/uv/archive-v0", ".gradle/caches", ".gradle/wrapper", ".cache/bazel", ".cache/ccache"),
-        ".cache/sccache",
-    ],
-)
-async def test_a_cache_lasts_until_another_workers_job(tmp_path, home, place, exists):  # noqa: F811
-    if exists:
+@pytest.mark.parametrize("sealed", [True, False])
+async def test_nothing_that_a_job_does_to_a_cache_reaches_the_next(tmp_path, home, exists, sealed):  # noqa: F811
+    for place in PLACES * exists:
         write(home / place / "old", "old\n")
-    await output_of(tmp_path / "a", f"mkdir -p ~/{place} && echo new > ~/{place}/new")
-    assert await output_of(tmp_path / "b", f"cd ~/{place}; cat new old 2>&-; :") == "new\n" + "old\n" * exists
+    each = f"for place in {' '.join(PLACES)}; do mkdir -p ~/$place; cd ~/$place; %s; done"
+    await output_of(tmp_path, each % "echo new | tee new old; ln -s loop loop", sealed=sealed)
+    seen = await output_of(tmp_path, each % "ls -I testexpire.txt; cat old 2>&- || :", sealed=sealed)
+    assert seen == "old\nold\n" * len(PLACES) * exists
 
 
-async def test_but_not_what_was_written_through_an_overlay_that_a_crash_left_behind(tmp_path, home):  # noqa: F811
-    write(home / ".cache/pip/http/old", "old\n")
-    await output_of(tmp_path, "cd ~/.cache/pip/http; : > old; : > new")
-    [files] = account_store().glob("*/loan-*/pip-*/files")
-    files.with_name("work").joinpath("work/incompat/volatile").mkdir(parents=True)
-    assert await output_of(tmp_path, "cd ~/.cache/pip/http; ls; cat old") == "old\nold\n"
+@pytest.mark.parametrize("variable", ["GOCACHE", "XDG_CACHE_HOME", "CARGO_HOME", "npm_config_cache"])
+@pytest.mark.parametrize("sealed", [True, False])
+async def test_nor_to_one_that_the_workers_variable_has_moved(tmp_path, monkeypatch, variable, sealed):
+    file = write(tmp_path / "moved/file", "old\n")
+    monkeypatch.setenv(variable, str(file.parent))
+    for _ in range(2):
+        command = f"cat ${variable}/file; echo new > ${variable}/file"
+        assert await output_of(tmp_path, command, sealed=sealed) == "old\n"
 
 
-async def test_nor_what_bun_adds_since_it_keeps_a_tarball_under_its_path(tmp_path, home):  # noqa: F811
-    write(home / ".bun/install/cache/old")
-    await output_of(tmp_path, "touch ~/.bun/install/cache/new")
-    assert await output_of(tmp_path, "ls ~/.bun/install/cache") == "old\n"
-
-
-@pytest.mark.parametrize(
-    ("variable", "rest"), [("GOCACHE", ""), ("XDG_CACHE_HOME", "go-build"), ("CARGO_HOME", "registry")]
-)
-async def test_so_does_one_that_the_workers_variable_has_moved(tmp_path, monkeypatch, variable, rest):
-    (tmp_path / "moved" / rest).mkdir(parents=True)
-    monkeypatch.setenv(variable, str(tmp_path / "moved"))
-    await output_of(tmp_path, f"echo kept > ${variable}/{rest}/file")
-    assert await output_of(tmp_path, f"cat ${variable}/{rest}/file") == "kept\n"
+@pytest.mark.parametrize("sealed", [True, False])
+async def test_a_job_writes_a_cache_that_lies_behind_two_links(tmp_path, home, sealed):  # noqa: F811
+    write(tmp_path / "disk/cache/old")
+    (tmp_path / "scratch").symlink_to(tmp_path / "disk")
+    (home / ".cache").symlink_to(tmp_path / "scratch/cache")
+    for _ in range(2):
+        await output_of(tmp_path, "test -e ~/.cache/old && mkdir ~/.cache/new", sealed=sealed)
 
 
 @pytest.mark.parametrize("sealed", [True, False])
@@ -135,66 +147,28 @@ async def test_cached_compilers_preprocess_each_file_unless_the_worker_says_othe
 async def test_two_jobs_never_have_at_once_a_cache_that_takes_one_server(tmp_path, monkeypatch, cache):
     monkeypatch.setenv("TOLLGATE_SHOW", str(write(tmp_path / "talk/file").parent))
     wait = f"echo; until [ -e {tmp_path}/talk/done ]; do sleep 0.02; done"
-    jobs = [start(tmp_path / name, f"flock -n ~/{cache}/lock sh -c '{wait}'") for name in "ab"]
+    jobs = [
+        start(tmp_path / name, f"mkdir -p ~/{cache}; flock -n ~/{cache}/lock sh -c '{wait}'") for name in "ab"
+    ]
     await until(lambda: all(output or job.done() for job, output in jobs))
     (tmp_path / "talk/done").touch()
     assert await asyncio.gather(*(job for job, _ in jobs)) == [JobResult(True)] * 2
 
 
-@pytest.mark.parametrize("sealed", [True, False])
-async def test_mavens_downloads_last_and_what_a_job_has_installed_does_not(tmp_path, home, sealed):  # noqa: F811
-    write(home / ".m2/repository/own/1/own-1.jar", "the operator's")
-    pom = "<repository><id>%s</id><url>%s</url></repository>" * 2
-    write(tmp_path / "worker/checkout/app/pom.xml", pom % ("in-tree", "file:lib", "central", "https://a/"))
-    command = """cd ~/.m2/repository; set -e
-        add() { mkdir -p $1; echo job > $1/a.jar; echo "a.jar>$2=" > $1/_remote.repositories; }
-        add copied/1 in-tree; add release/1 central; add installed/1 ''; add deployed/1-SNAPSHOT central
-        touch installed/maven-metadata-local.xml release/maven-metadata-central.xml release/1/b.jar
-        rm own/1/own-1.jar"""
-    await output_of(tmp_path, command, sealed=sealed)
-    seen = await output_of(tmp_path, "cd ~/.m2/repository; find * -type f | sort", sealed=sealed)
-    assert seen.split() == [
-        *("own/1/own-1.jar", "release/1/_remote.repositories", "release/1/a.jar"),
-        "release/maven-metadata-central.xml",
-    ]
-    assert [path.name for path in (home / ".m2/repository").iterdir()] == ["own"]
-
-
-@pytest.mark.parametrize(("repository", "lasts"), [("in-tree", False), ("central", True)])
-def test_so_too_where_maven_adds_a_hash_of_the_address_to_a_repositorys_id(tmp_path, repository, lasts):
-    write(tmp_path / "checkout/pom.xml", "<repository><id>in-tree</id><url>file:lib</url></repository>")
-    jar = write(tmp_path / "cache/a/1/a.jar")
-    write(jar.with_name("_remote.repositories"), f"a.jar>{repository}-{'8f' * 20}=\n")
-    pruning.maven(tmp_path / "cache", tmp_path / "checkout")
-    assert jar.exists() == lasts
-
-
-@pytest.mark.parametrize(
-    ("prune", "link"),
-    [(pruning.uv, "sdists-v9"), (pruning.pip, "wheels"), (pruning.maven, "org"), (pruning.npm, "_npx")],
-)
-def test_weeding_follows_no_link_that_a_job_has_left(tmp_path, prune, link):
-    precious = write(tmp_path / "elsewhere/path/file")
-    (tmp_path / "cache").mkdir()
-    (tmp_path / "cache" / link).symlink_to(tmp_path / "elsewhere")
-    prune(tmp_path / "cache", tmp_path / "checkout")
-    assert precious.exists()
-
-
 @needs("go")
-async def test_a_second_build_of_go_compiles_no_library_again(tmp_path):
+async def test_a_warmed_build_of_go_compiles_no_library_again(tmp_path, warm):
     source = 'package main; import "strconv"; func main() { println(strconv.Itoa(1)) }'
     command = f"echo 'module m' > go.mod; echo '{source}' > main.go; go build -v"
-    assert "strconv" in await output_of(tmp_path / "a", command)
-    assert "strconv" not in await output_of(tmp_path / "b", command)
+    isolation = await warm(f"{command} 2>&1 | grep strconv", ".cache/go-build")
+    assert "strconv" not in await output_of(tmp_path, command, isolation=isolation)
 
 
 @needs("npm")
-async def test_a_second_build_of_npm_downloads_nothing(tmp_path, registry):
+async def test_a_warmed_build_of_npm_downloads_nothing(tmp_path, registry, warm):
     pack(registry.folder / "a.tgz", {"package/package.json": json.dumps({"name": "a", "version": "1.0.0"})})
-    command = f"npm install --no-audit --no-fund --no-update-notifier --prefer-offline {registry.url}/a.tgz"
-    for worker in "ab":
-        await output_of(tmp_path / worker, f"echo {{}} > package.json; {command} && test -d node_modules/a")
+    install = f"npm install {NPM_OPTIONS} --prefer-offline {registry.url}/a.tgz"
+    command = f"echo {{}} > package.json; {install} && test -d node_modules/a"
+    await output_of(tmp_path, command, isolation=await warm(command, ".npm"))
     assert registry.asked == ["/a.tgz"]
 
 
@@ -239,14 +213,14 @@ INSTALLERS = [
 
 
 @pytest.mark.parametrize("install", INSTALLERS)
-async def test_a_second_build_of_python_downloads_nothing(tmp_path, registry, install):
+async def test_a_warmed_build_of_python_downloads_nothing(tmp_path, registry, install, warm):
     with zipfile.ZipFile(registry.folder / (name := "a-1-py3-none-any.whl"), "w") as wheel:
         wheel.writestr("a-1.dist-info/METADATA", "Metadata-Version: 2.1\nName: a\nVersion: 1\n")
         wheel.writestr("a-1.dist-info/WHEEL", "Wheel-Version: 1.0\nRoot-Is-Purelib: true\n")
         wheel.writestr("a-1.dist-info/RECORD", "")
-    await output_of(tmp_path / "a", f"{install} --target out {registry.url}/{name}")
+    isolation = await warm(command := f"{install} --target out {registry.url}/{name}", ".cache")
     registry.asked.clear()
-    await output_of(tmp_path / "b", f"{install} --target out {registry.url}/{name}")
+    await output_of(tmp_path, command, isolation=isolation)
     assert registry.asked == []
 
 
@@ -323,7 +297,6 @@ def package_for_npm(folder, url, value):
 
 
 UV = f"uv pip install -q --python {sys.executable}"
-NO_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its cache does not say whence")
 
 
 @pytest.mark.parametrize(
@@ -336,7 +309,6 @@ NO_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its ca
         pytest.param(
             wheel_for(f"{sys.executable} -m pip install -q --trusted-host localhost", "{url}/{path}"),
             id="pip",
-            marks=NO_RECORD,
         ),
     ],
 )
@@ -344,39 +316,7 @@ async def test_a_version_that_a_job_has_served_to_itself_reaches_no_later_job(tm
     await check_that_each_job_gets_what_it_has_published(tmp_path, publish)
 
 
-@pytest.mark.parametrize(
-    ("prune", "record", "download"),
-    [
-        (pruning.cargo, "index/localhost-1/config.json", "src/localhost-1/own-1/lib.rs"),
-        (pruning.gradle, "modules-2/metadata-2/resource-at-url.bin", "modules-2/metadata-2/descriptors/own"),
-        (pruning.maven, "../checkout/.mvn/settings.xml", "own/1/own.jar"),
-    ],
-    ids=["cargo", "gradle", "maven"],
-)
-@pytest.mark.parametrize("server", ["the machine's", "a job's"])
-def test_nor_from_the_caches_of_larger_tools(tmp_path, registry, prune, record, download, server):
-    url = registry.url if server == "the machine's" else f"http://localhost:{reserve_ports(1)}"
-    file = write((cache := tmp_path / "cache") / download)
-    write(file.with_name("_remote.repositories"), "own.jar>mine=")
-    write(cache / record, f"<mirror><id>mine</id><url>{url}/a</url></mirror>")
-    prune(cache, tmp_path / "checkout")
-    assert file.exists() == (server == "the machine's")
-
-
-@pytest.mark.parametrize(
-    ("url", "is_own"),
-    [
-        *((each, True) for each in ("http://me:a@127.0.0.2:1/", "https://[::1]:1", "http://a.localhost:1/")),
-        *((each, True) for each in ("http://0.0.0.0:1", f"http://{socket.gethostname()}:1/")),
-        *((each, False) for each in ("http://localhost.example:1/", "https://a.example/localhost:1")),
-    ],
-)
-def test_a_jobs_server_is_known_by_any_of_the_machines_names(url, is_own):
-    assert OwnServers().are_named_in(b"\0\xff" + url.encode() + b"\0") == is_own
-
-
 @needs("go")
-@NO_RECORD
 async def test_nor_does_a_module_that_it_has_published_for_go(tmp_path):
     command = "GOFLAGS=-mod=mod GOSUMDB=off GOPROXY=file://$PWD/proxy go run example.test/own@v1.0.0"
     for value in ("first", "second"):
@@ -391,19 +331,12 @@ async def test_nor_does_a_module_that_it_has_published_for_go(tmp_path):
         assert value in await output_of(tmp_path / value, command)
 
 
-UNSEEN_HEADER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Go's key leaves it out")
-
-
 @needs("go")
 @needs("gcc")
 @pytest.mark.timeout(600)
-@pytest.mark.parametrize(
-    "remedy", [pytest.param("", marks=UNSEEN_HEADER), "CGO_CPPFLAGS=-DTREE={tree}"], ids=["plain", "remedy"]
-)
-async def test_go_compiles_again_after_an_edit_of_a_c_header_in_another_folder(tmp_path, remedy):
+async def test_go_compiles_again_after_an_edit_of_a_c_header_in_another_folder(tmp_path):
     checkout = write(tmp_path / "worker/checkout/go.mod", "module m").parent
     write(checkout / "a.go", 'package main\n// #include "c/a.h"\nimport "C"\nfunc main() { print(C.A) }')
     for value in ("first", "second"):
         write(checkout / "c/a.h", f'#define A "{value}"')
-        command = f"{remedy.format(tree=value)} CGO_ENABLED=1 CC=gcc go run ."
-        assert value in await output_of(tmp_path, command)
+        assert value in await output_of(tmp_path, "CGO_ENABLED=1 CC=gcc go run .")

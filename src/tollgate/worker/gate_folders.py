@@ -1,7 +1,7 @@
 """Where a worker keeps the files of each gate that it serves. No job sees those of another gate.
 
 The default gate's are in the machine's folder. Each other gate has a folder of the same shape inside that.
-So have each gate's tries, which share no checkout, objects or tools' caches with any other build.
+So have each gate's tries, which share no checkout or objects with any other build.
 """
 
 import contextlib
@@ -15,19 +15,18 @@ from tollgate.packs.room import is_nearly_full
 from tollgate.protocol.messages import StartTry
 from tollgate.runtime.folders import make_folder
 from tollgate.worker.cache.cache import ObjectCache
-from tollgate.worker.checkout.files import clear, is_set_aside, to_the_end
+from tollgate.worker.checkout.files import clear, to_the_end
 from tollgate.worker.checkout.workspace import Workspace
-from tollgate.worker.sandbox.caches import holding_caches
 from tollgate.worker.shard import Host
 
 CACHE, PACKS = "cache", "objects/pack/*.pack"
-GATES, REPOSITORIES = ".gates", ".repositories"
+GATES = ".gates"
 OF_TRIES = "+tries"
 UNUSED_SECONDS = 7 * 86400
 
 
 def _is_of_tries(folder: Path) -> bool:
-    return folder.parent.name in (GATES, REPOSITORIES) and folder.name.endswith(OF_TRIES)
+    return folder.parent.name == GATES and folder.name.endswith(OF_TRIES)
 
 
 class GateFolders:
@@ -37,15 +36,13 @@ class GateFolders:
         self._worker, self._host = worker, host
         # This is the folder of the gate that the worker serves now.
         self._folder = host.dir
-        self._home_caches: Path | None = None
         self._workspaces: dict[Path, Workspace] = {}
 
     def enter(self, gate: str, tenant: Tenant) -> tuple[Host, Workspace]:
         host = self._host
         self._folder = folder = host.dir if gate == DEFAULT_GATE else host.dir / GATES / f"{gate}@{tenant.id}"
-        self._home_caches = caches = host.dir / REPOSITORIES / tenant.id if tenant.id else None
         if (gate, tenant) not in host.sandboxes:
-            host.sandboxes[gate, tenant] = host.sandbox.for_gate(gate, tenant, folder, caches)
+            host.sandboxes[gate, tenant] = host.sandbox.for_gate(gate, tenant, folder)
         if folder not in self._workspaces:
             self._workspaces[folder] = self._workspace_in(folder)
         return replace(host, sandbox=host.sandboxes[gate, tenant]), self._workspaces[folder]
@@ -54,7 +51,7 @@ class GateFolders:
         """`host` is what `enter` gave for its gate."""
         name = start.tenant.id + OF_TRIES
         self._folder = folder = host.dir / GATES / f"{start.held.gate}@{name}"
-        sandbox = host.sandbox.for_try(start.confinement, start.job, host.dir / REPOSITORIES / name)
+        sandbox = host.sandbox.for_try(start.confinement, start.job)
         if folder not in self._workspaces:
             self._workspaces[folder] = self._workspace_in(folder)
         return replace(host, sandbox=sandbox), self._workspaces[folder]
@@ -89,7 +86,7 @@ class GateFolders:
         return {*filter(_is_of_tries, others)} if _is_of_tries(self._folder) else others
 
     async def _evict_others(self) -> bool:
-        had_files = await to_the_end(self._evict_home_caches)
+        had_files = False
         for folder in self._other_folders():
             # Another worker may be deleting it.
             with contextlib.suppress(OSError):
@@ -98,16 +95,6 @@ class GateFolders:
                 await self._erase_checkout(folder)
                 await workspace.cache.give_up_room()
         return had_files
-
-    def _evict_home_caches(self) -> bool:
-        """Returns whether another repository had any. Those of a running job stay."""
-        others = set((self._host.dir / REPOSITORIES).glob("[!.]*")) - {self._home_caches}
-        others = {folder for folder in others if not is_set_aside(folder)}
-        others = {*filter(_is_of_tries, others)} if _is_of_tries(self._folder) else others
-        for folder in others:
-            with contextlib.suppress(OSError), holding_caches(folder, alone=True):
-                clear(folder.parent, [folder])
-        return bool(others)
 
     async def _erase_checkout(self, folder: Path) -> None:
         self._workspaces.pop(folder, None)

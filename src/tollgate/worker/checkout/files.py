@@ -57,10 +57,6 @@ def clear(folder: Path, paths: Iterable[Path]) -> None:
             log.warning("a job's leftovers are set aside, for an operator to delete", why=why[:500])
 
 
-def is_set_aside(path: Path) -> bool:
-    return path.name.startswith(_SET_ASIDE)
-
-
 def holds_mount(folder: Path) -> bool:
     """What is mounted in a checkout belongs to someone else, and must not be deleted with it."""
     name = re.sub(rb"[ \t\n\\]", lambda found: b"\\%03o" % ord(found[0]), bytes(folder.resolve()))

@@ -16,7 +16,7 @@ MS_RDONLY, MS_NOSUID, MS_NODEV, MS_NOEXEC, MS_REMOUNT = 1, 2, 4, 8, 32
 MS_BIND, MS_REC = 1 << 12, 1 << 14
 # A larger file is read-only, where a smaller one would be copied.
 LARGEST_COPY_BYTES = 2**20
-NEVER_SKIPPED = ("stage", "own_root", "use_layer")
+NEVER_SKIPPED = ("stage", "own_root")
 MNT_DETACH = 2
 # Where the machine's root is, until the job's own has been set up.
 OLD_ROOT = "/.tollgate-machine"
@@ -34,7 +34,6 @@ class Mounter:
         self._made = 0
         self._sealed: list[str] = []
         self._disk: Path | None = None
-        self._layer = Path()
         self._old_root = ""
         # The devices of the overlays whose changes end with the job.
         self._copies: set[int] = set()
@@ -228,26 +227,6 @@ class Mounter:
         # An account other than root needs Linux 5.11, and a folder with nothing mounted in it.
         self.read(folder)
 
-    def use_layer(self, folder: str) -> None:
-        self._layer = self._original(folder)
-
-    def swap(self, path: str) -> None:
-        """Shows the layer alone, which the job may write. A place that can't be made goes without."""
-        with contextlib.suppress(OSError):
-            _make_place(Path(path), is_folder=self._layer.is_dir())
-            _bind(str(self._layer), path)
-
-    def layer(self, folder: str) -> None:
-        """What the job writes goes to the layer's `files`, and lasts."""
-        self.make(folder)
-        (work := self._layer / "work").mkdir(exist_ok=True)
-        options = f"lowerdir={self._original(folder)},upperdir={self._layer}/files,workdir={work},volatile"
-        # With user attributes, a folder that one job has made hides none that the machine gets later.
-        with contextlib.suppress(OSError):
-            _mount("overlay", folder, "overlay", options=f"{options},userxattr")
-            return
-        self.copy_on_disk(folder)
-
     def _options_in(self, place: Path | None) -> list[str]:
         """An overlay marks folders with attributes, and is mounted even where it can't set them.
 
@@ -302,18 +281,6 @@ class Mounter:
         return (
             path in self._originals and str(Path(self._originals[path]).readlink()) == self._old_root + path
         )
-
-
-def _make_place(path: Path, *, is_folder: bool) -> None:
-    """It belongs to whoever owns the folder that it is in."""
-    if not path.exists():
-        _make_place(path.parent, is_folder=True)
-        if is_folder:
-            path.mkdir()
-        else:
-            path.touch()
-        with contextlib.suppress(OSError):
-            os.chown(path, *path.parent.stat()[4:6])
 
 
 def _imitate(original: Path, copy: Path) -> None:

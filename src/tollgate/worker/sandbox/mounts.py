@@ -23,10 +23,6 @@ class Access(Enum):
     FRESH = "fresh"
     # A folder of the job's own, on disk, which shows the machine's entries. See `freeze_entries`.
     OWN = "own"
-    # Another folder takes its place. See `keep`.
-    SWAPPED = "swap"
-    # The job reads the machine's files, and what it writes goes to another folder. See `keep`.
-    LAYERED = "layer"
     # The job may write it, but what it writes ends with it.
     COPY = "copy"
     # This is `COPY` for a folder that the job's account can't write. A write is then refused as in a clone,
@@ -38,8 +34,7 @@ class Access(Enum):
 
 CONCEALED = (Access.HIDDEN, Access.SCRATCH)
 ON_OWN_DISK = (Access.FRESH, Access.OWN)
-EMPTIED = (*CONCEALED, *ON_OWN_DISK, Access.SWAPPED)
-STOOD_IN_FOR = (Access.SWAPPED, Access.LAYERED)
+EMPTIED = (*CONCEALED, *ON_OWN_DISK)
 _ACTIONS = {Access.FRESH: "own", Access.FOREIGN: "copy"}
 UNMOVABLE = ("/sys/", "/proc/")
 
@@ -63,9 +58,7 @@ class Mounts:
         self._texts: dict[str, str] = {}
         self._guarded: set[str] = set()
         self._exempt: set[str] = set()
-        self._kept: dict[str, Access] = {}
-        self._stand_ins: dict[str, str] = {}
-        self._never_shared: set[str] = set()
+        self._emptied: set[str] = set()
         self._sockets: set[str] = set()
         self._in_reach: set[str] = set()
         self._cut_off: set[str] = set()
@@ -92,17 +85,9 @@ class Mounts:
         """Lets the job write these for good, where only a `guard` would keep it from that."""
         self._exempt.update(self._existing(paths))
 
-    def keep(self, path: Path, access: Access, stand_in: Path | None = None, *, always: bool = False) -> None:
-        """For a cache that is not hidden, and need not exist.
-
-        Unless `always`, it leaves the path alone if the job may write the machine's own for good anyway.
-        """
-        list(self._existing([path]))
-        self._kept[real := os.path.realpath(path)] = access
-        if stand_in:
-            self._stand_ins[real] = str(stand_in)
-        if always:
-            self._never_shared.add(real)
+    def empty(self, folders: Iterable[Path]) -> None:
+        """Makes `FRESH` those that are not hidden, and have no rule of their own."""
+        self._emptied.update(self._existing(folders))
 
     def connect(self, sockets: Iterable[Path]) -> None:
         """Keeps those that are not hidden in reach. A socket refuses whoever comes through a copy."""
@@ -165,7 +150,6 @@ class Mounts:
         steps += [("use_disk", str(self._disk), "")] if self._disk else []
         for path, own in access.items():
             is_large = bool(self._root) or f"{path}/".startswith(self._on_disk)
-            steps += [("use_layer", self._stand_ins[path], "")] if own in STOOD_IN_FOR else []
             for action in self._actions(path, own, around[path], path in roomy):
                 steps += [("copy_on_disk" if action == "copy" and is_large else action, path, "")]
         steps += [("link", link, target) for link, target in self._links.items()]
@@ -226,12 +210,14 @@ class Mounts:
         }
         access |= dict.fromkeys(guarded, Access.COPY)
         access |= {path: Access.WRITE for path in exempt if self._access_to(path) == Access.COPY}
-        caches = [path for path in sorted(self._kept) if self._access_to(path) not in CONCEALED]
+        access |= {
+            path: Access.FRESH
+            for path in self._emptied - access.keys()
+            if self._access_to(path) not in CONCEALED
+        }
         sockets = [path for path in self._sockets if self._access_to(path) not in CONCEALED]
         if self._root:
             self._settle_own_root()
-        for path in caches:
-            self._settle_cache(path)
         for folder in sorted(self._frozen):
             if (inherited := self._access_to(folder)) == Access.COPY or (
                 inherited in (Access.WRITE, Access.READ, Access.FOREIGN) and folder not in access
@@ -272,15 +258,6 @@ class Mounts:
             if is_fixed or (own == Access.FOREIGN and (path in self._with_mounts or path in self._files)):
                 access[path] = Access.READ
 
-    def _settle_cache(self, path: str) -> None:
-        if self._access_to(path) == Access.WRITE:
-            applies = path in self._never_shared
-        else:
-            has_own_rule = path in self._access and path not in self._guarded
-            applies = self._access_to(path) not in STOOD_IN_FOR and not has_own_rule
-        if applies:
-            self._access[path] = self._kept[path]
-
     def _drop_what_hides_nothing(self) -> None:
         """A new folder has none of the machine's entries, and should not get their names."""
         shown = (path for path, own in self._access.items() if own not in CONCEALED or path in self._texts)
@@ -305,8 +282,6 @@ class Mounts:
 
     def _actions(self, path: str, access: Access, inherited: Access, roomy: bool) -> list[str]:
         is_file = path in self._files
-        if access in STOOD_IN_FOR:
-            return [access.value]
         if access in EMPTIED and is_file:
             return [] if path in self._texts or inherited in EMPTIED else ["conceal"]
         if inherited in ON_OWN_DISK and access in ON_OWN_DISK:

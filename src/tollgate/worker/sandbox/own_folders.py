@@ -2,7 +2,7 @@
 
 The gate's git, ssh and Python read the home, and so does the account's next login. No list of the names that
 they might read is ever complete. Later jobs read it too, and could pass on what an unmerged change installed.
-So only the caches outlast the job.
+That goes for the tools' caches too, which a job only reads. See journal/job-caches.md.
 
 In a sealed job's root, the checkout, /tmp and /var/tmp are plain folders. So they are as fast as any, and
 files can be renamed between them. The machine's other folders are copies, or else read-only.
@@ -11,6 +11,7 @@ files can be renamed between them. The machine's other folders are copies, or el
 import contextlib
 import os
 import pwd
+import re
 import tempfile
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
@@ -19,6 +20,7 @@ import psutil
 
 from tollgate.base.errors import TollgateError
 from tollgate.worker.sandbox.mounts import Access, Mounts
+from tollgate.worker.sandbox.programs import links_to
 from tollgate.worker.secrets.git_and_ssh import account_homes
 
 # Where the job finds its checkout.
@@ -33,6 +35,9 @@ _NOT_FOR_FILES = ("autofs", "nsfs", "proc", "sysfs", "devtmpfs", "rpc_pipefs", "
 # How far below the root an ordinary account's folders are looked for.
 SEARCH_DEPTH = 3
 _NOT_SEARCHED = ("/proc", "/sys", "/dev", "/tmp", "/var/tmp", "/home", "/usr", "/nix")
+_MOVES_A_CACHE = re.compile(r"(?i)cache|^(CARGO_HOME|GRADLE_USER_HOME|GOPATH|PNPM_HOME|NUGET_PACKAGES)$")
+# Gradle, Kotlin and Maven find their daemons there. One of the machine's would build outside the sandbox.
+_DAEMONS = (".gradle/daemon", ".local/share/kotlin/daemon", ".m2/mvnd/registry")
 _NAME_NO_INPUT = ("PWD", "OLDPWD", "_", "TMP", "TEMP", "TMPDIR")
 
 
@@ -69,8 +74,18 @@ def give_own_home(mounts: Mounts, user: str | None) -> None:
     mounts.guard(homes_of(user))
     mounts.keep_on_disk(home)
     # Settings are often kept elsewhere, behind a link.
-    links = (entry for entry in home.glob(".*") if entry.is_symlink())
+    links = [entry for entry in home.glob(".*") if entry.is_symlink()]
+    mounts.fix_links(step for link in links for step in links_to(link))
     mounts.guard(link for link in links if link.is_file() or link.is_dir())
+
+
+def keep_from_machines_tools(mounts: Mounts, user: str | None, environment: Mapping[str, str]) -> None:
+    """Even a job that has the machine's root must not write its caches, or use its daemons."""
+    moved = (value for name, value in environment.items() if _MOVES_A_CACHE.search(name))
+    mounts.guard(Path(word) for value in moved for word in value.split(os.pathsep) if word.startswith("/"))
+    mounts.empty(home / name for home in homes_of(user) for name in _DAEMONS)
+    if gradle_home := environment.get("GRADLE_USER_HOME"):
+        mounts.empty([Path(gradle_home, "daemon")])
 
 
 def mount_points() -> dict[str, bool]:

@@ -36,7 +36,7 @@ def own_programs(bwrap: str) -> set[Path]:
 
 
 def unshare_own_files() -> None:
-    """Uv installs hard links to the files of its cache, which jobs can write."""
+    """Uv installs hard links to the files of its cache, which jobs can write if it is listed."""
     loaded = (getattr(module, "__file__", None) or "" for module in list(sys.modules.values()))
     signs = {
         Path(each).resolve() for each in loaded if each.startswith(f"{sys.prefix}/") and _is_shared(each)

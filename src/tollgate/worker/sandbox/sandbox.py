@@ -42,7 +42,6 @@ from tollgate.worker.reaper.host_lock import HOST_LOCK_VARIABLE, host_id, lock_p
 from tollgate.worker.reaper.mounter import Step
 from tollgate.worker.reaper.namespaces import line_to_init, next_sender, set_up_sandbox
 from tollgate.worker.reaper.services import socket_files
-from tollgate.worker.sandbox.caches import JobCaches, account_store
 from tollgate.worker.sandbox.confined import Confined
 from tollgate.worker.sandbox.isolation import (
     ENGINE_SOCKETS,
@@ -63,6 +62,7 @@ from tollgate.worker.sandbox.own_folders import (
     give_own_root,
     home_of,
     homes_of,
+    keep_from_machines_tools,
     mount_points,
     require_separate_homes,
 )
@@ -126,10 +126,8 @@ class Sandbox:
             self._hidden |= {*gate_paths(config_file, config), *(dir.parent / name for name in nodes)}
         self._tokens_dir = tokens_dir
         self._gate, self._tenant = DEFAULT_GATE, Tenant()
-        self._own_caches: Path | None = None
-        # Both are set for a try.
+        # This is set for a try.
         self.confined: Confined | None = None
-        self._tries_caches: Path | None = None
         self._credentials: Credentials | None = None
         require_separate_homes(self.user)
         if not isolation.enabled:
@@ -156,18 +154,18 @@ class Sandbox:
         return sealed and self._isolation.enabled and not self._has_engine
 
     def keeps_files(self, *, sealed: bool) -> bool:
-        """Whether such a job can leave files for a later one, outside the caches that go by content."""
+        """Whether such a job can leave files for a later one."""
         return bool(self._isolation.shown) or not self.gives_own_root(sealed=sealed)
 
-    def for_gate(self, gate: str, tenant: Tenant, dir: Path, own_caches: Path | None) -> "Sandbox":
-        """Both folders are inside this sandbox's own, and so are hidden from jobs."""
+    def for_gate(self, gate: str, tenant: Tenant, dir: Path) -> "Sandbox":
+        """The folder is inside this sandbox's own, and so is hidden from jobs."""
         other = copy.copy(self)
-        other._gate, other._tenant, other._dir, other._own_caches = gate, tenant, dir.resolve(), own_caches
+        other._gate, other._tenant, other._dir = gate, tenant, dir.resolve()
         return other
 
-    def for_try(self, confinement: Confinement, job: Job, caches: Path) -> "Sandbox":
+    def for_try(self, confinement: Confinement, job: Job) -> "Sandbox":
         other = copy.copy(self)
-        other.confined, other._tries_caches = Confined(confinement, job, self._isolation.shown), caches
+        other.confined = Confined(confinement, job, self._isolation.shown)
         return other
 
     def declare(self) -> None:
@@ -246,13 +244,10 @@ class Sandbox:
             yield Launch(self._as_user(), checkout, [])
             return
         slot, scratch = Slot(checkout, self.user), checkout.parent.resolve() / SCRATCH
-        caches = JobCaches(homes_of(self.user), self.user, self._own_caches, self._tries_caches)
-        held = contextlib.ExitStack()
         has_own_root = self.gives_own_root(sealed=sealed)
         has_own_network = sealed and not self.why_unsealed
 
         def enter() -> None:
-            held.enter_context(caches.borrowed(checkout))
             _delete(scratch)
             scratch.mkdir(mode=0o700)
             if has_own_root:
@@ -263,7 +258,6 @@ class Sandbox:
                 slot.enter()
 
         def leave() -> None:
-            held.close()
             slot.leave()
             _delete(scratch)
 
@@ -276,7 +270,6 @@ class Sandbox:
             await to_the_end(enter)
             sockets = identified(socket_files())
             mounts = mounts_for({*sockets})
-            caches.give(mounts, self.environment(), whole_cache_folder=not has_own_root)
             if has_own_root:
                 seen_at, steps = JOB_FOLDER / slot.checkout.name, mounts.steps()
                 steps += [("show_own_network", "/sys", "")] if has_own_network else []
@@ -323,9 +316,11 @@ class Sandbox:
         if confined := self.confined:
             confined.withhold_paths(mounts, sockets)
             sockets = confined.sockets(sockets)
+        environment = self.environment()
         give_own_home(mounts, self.user)
+        keep_from_machines_tools(mounts, self.user, environment)
         if has_own_root:
-            give_own_root(mounts, scratch / ROOT, self.environment())
+            give_own_root(mounts, scratch / ROOT, environment)
         elif Path(tempfile.gettempdir()).resolve() not in homes_of(self.user):
             mounts.exempt([Path(tempfile.gettempdir())])
         if has_own_root:
@@ -333,7 +328,7 @@ class Sandbox:
             mounts.fix_links(link for path in sockets for link in links_to(path))
         mounts.connect(sockets)
         self._protect_account(mounts)
-        mounts.allow(Access.HIDDEN, [*self._hidden, *private_paths(), account_store()])
+        mounts.allow(Access.HIDDEN, [*self._hidden, *private_paths()])
         if confined:
             confined.withhold_secret_files(mounts)
         shown = confined.shown if confined else self._isolation.shown

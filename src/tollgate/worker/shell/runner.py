@@ -22,7 +22,6 @@ from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.reaper import reaper
 from tollgate.worker.reaper.host_lock import HostLock
 from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, JobResult, LogSink, Runner
-from tollgate.worker.sandbox.caches import compilers_settings
 from tollgate.worker.sandbox.own_folders import home_of
 from tollgate.worker.sandbox.sandbox import Launch, Sandbox
 from tollgate.worker.shell import quarantine, switches
@@ -251,7 +250,7 @@ class ShellRunner(Runner):
         assert job, "a job runs in its turn"
         # Test runners go by CI to refuse a stray `test.only` or a missing snapshot.
         environment = {"CI": "true"} | self.sandbox.environment() | self._variables(launch.checkout)
-        environment |= compilers_settings(environment)
+        environment |= switches.compilers_settings(environment)
         environment |= quarantine.write_list(self.assignment, self._checkout, launch.checkout)
         preset = Pytest() if quarantine.names_a_python_test(self.assignment.quarantined) else watch.preset
         if preset:

@@ -183,6 +183,12 @@ def _extend(name: str, separator: str, word: str, said: str) -> Iterator[str]:
         yield f'export {name}="${{{name}:+${name}{separator}}}{word}"'
 
 
+def compilers_settings(environment: Mapping[str, str]) -> dict[str, str]:
+    """In their direct mode, ccache and sccache miss a new header that hides one further down the path."""
+    settings = {"CCACHE_DIRECT": ("CCACHE_NODIRECT", "1"), "SCCACHE_DIRECT": ("SCCACHE_DIRECT", "false")}
+    return dict(setting for choice, setting in settings.items() if choice not in environment)
+
+
 def expire_go_results(files: ToolFiles, command: str) -> str:
     """Returns the commands that expire Go's results, for any build of a job that does not select its tests.
 
