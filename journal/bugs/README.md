@@ -577,6 +577,11 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [new-lent-cache-outlives-a-crash](new-lent-cache-outlives-a-crash.md): A lent cache was used again after a crash (0.7.0)
 - [new-maven-hashes-the-repository](new-maven-hashes-the-repository.md): The pruning would not know a repository under a newer Maven (0.7.0)
 - [new-bun-keeps-the-trees-tarball](new-bun-keeps-the-trees-tarball.md): A change to a tarball in the tree passed on Bun's copy of the old one (0.7.0)
+- [282-gos-shared-build-cache](282-gos-shared-build-cache.md): Go's shared build cache landed a broken header, or made a good main red
+- [283-caches-of-ccache-pip-cargo-bun](283-caches-of-ccache-pip-cargo-bun.md): A broken change landed on what another job had left for ccache, pip, Cargo or Bun
+- [284-caches-of-uv-maven-npm](284-caches-of-uv-maven-npm.md): A broken change landed on what another job had left for uv, Maven or npm
+- [285-spoiled-lent-cache](285-spoiled-lent-cache.md): A power loss, a link or a dead worker's job spoiled a lent cache
+- [286-cache-behind-two-links](286-cache-behind-two-links.md): A job could not write a cache that lay behind two links
 
 ## Secrets and access
 
