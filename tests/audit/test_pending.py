@@ -45,13 +45,13 @@ DOCTORED = [
 ]
 
 
-@pytest.mark.parametrize("ending", HONEST)
-def test_an_honest_one_passes_wherever_its_record_is_trimmed(tmp_path, ending):
+@pytest.mark.parametrize(("ending", "step"), [((), 1), *((ending, 7) for ending in HONEST)])
+def test_an_honest_one_passes_wherever_its_record_is_trimmed(tmp_path, ending, step):
     EarlyVerdict(story := Story(tmp_path), ending=ending).tell()
     findings = story.audit()
     assert (findings.breaches, findings.unchecked) == ([], {}) and findings.checked["short-rule"]
-    for _ in range(len(story.events) // 7):
-        del story.events[:7]
+    for _ in range(len(story.events) // step):
+        del story.events[:step]
         story.clients = story.clients if story.events else []
         assert story.audit().breaches == [], f"with {len(story.events)} records left"
 

@@ -86,6 +86,7 @@ async def pair(tmp_path, monkeypatch):
             store=SimpleNamespace(get=succeed),
             mirror=SimpleNamespace(probe=succeed, require_push_access=succeed, pace=PushRateLimit(None)),
             disk=SimpleNamespace(problem=None),
+            moved=SimpleNamespace(is_damaged=False),
             asked=0,
             protocol=PROTOCOL_HEADER,
             may_land=True,
@@ -120,6 +121,14 @@ async def test_a_leader_that_gets_no_answer_while_a_peer_gets_many_makes_way(pai
     setattr(getattr(pair, part), call, lambda *_: asyncio.Event().wait())
     with pytest.raises(SteppingDown, match="b is fit to lead"):
         await race(step_down_if_unfit(pair, "a", leader()), until(lambda: pair.asked > 2 * PEERS_LEAD))
+
+
+async def test_a_leader_whose_archive_stays_damaged_makes_way(pair, monkeypatch):
+    monkeypatch.setattr(stepping_down, "SILENT_LEAD_SECONDS", 3600)
+    pair.moved.is_damaged, otherwise_well = True, leader()
+    otherwise_well.is_cut_off = lambda: False
+    with pytest.raises(SteppingDown, match="can't read its copy of the archive"):
+        await race(step_down_if_unfit(pair, "a", otherwise_well), until(lambda: False))
 
 
 async def test_a_failure_from_before_an_outage_ended_does_not_cost_a_leader_its_place(pair, monkeypatch):

@@ -189,16 +189,20 @@ async def test_a_dry_run_puts_nothing_back(site, keep):
     assert await site.store.get(["change/000000000002"]) != [None]
 
 
-async def test_a_damaged_copy_is_fetched_again(site, keep):
+async def test_a_damaged_copy_is_fetched_again_each_time(site, keep):
     changes, before = await moved_endings(site)
-    for pack in site.folder.glob("*/archive.git/objects/pack/*.pack"):
-        pack.chmod(0o644)
-        pack.write_bytes(pack.read_bytes()[:12].ljust(pack.stat().st_size, b"x"))
-    await site.moved.close()
-    with pytest.raises(StoreUnreadable):
-        await site.store.get(["change/000000000002"])
-    keep()
-    assert await answers(site, changes) == before
+    for times in range(2):
+        for pack in site.folder.glob("*/archive.git/objects/**/*"):
+            if pack.is_file() and pack.suffix != ".idx":
+                pack.chmod(0o644)
+                pack.write_bytes(pack.read_bytes()[:12].ljust(pack.stat().st_size, b"x"))
+        await site.moved.close()
+        with pytest.raises(StoreUnreadable):
+            await site.store.get(["change/000000000002"])
+        if not times:
+            keep()
+        await until(lambda: not site.moved.is_damaged)
+        assert await answers(site, changes) == before
 
 
 @pytest.mark.parametrize("rounds_before", [0, 1, 2])

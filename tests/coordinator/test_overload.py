@@ -71,6 +71,16 @@ async def test_a_stuck_loop_lets_it_go(helper, overdue, works):
     assert not helper.renewed
 
 
+async def test_a_loop_that_has_come_through_a_long_step_is_helped_through_the_next(helper):
+    helper.overdue = HELPED_UNTIL + 1
+    hold_the_loop(lambda: helper.looks > HELPED_UNTIL * lease.LOOKS_PER_LEASE, works=True)
+    assert not helper.renewed
+    helper.overdue, enough = 0, helper.looks + 2
+    await until(lambda: helper.looks > enough)
+    helper.overdue = HELPED_UNTIL + 1
+    hold_the_loop(lambda: helper.renewed, works=True)
+
+
 async def test_what_an_ended_term_leaves_is_freed(monkeypatch):
     monkeypatch.setattr(main, "LOOKS_A_SECOND", 64)
     monkeypatch.setattr(main, "FULL_SECONDS", main.BUSY_FULL_SECONDS)

@@ -46,12 +46,18 @@ LISTED = {
     "coordinator/leadership/lease.py": (
         (
             "a busy loop keeps its lease",
-            "(Unavailable):\n                    await store.renew(term)",
+            "(Unavailable):\n                    await store.renew(renewal[0])",
             "(Unavailable):\n                    pass",
             OVERLOAD,
         ),
-        ("a blocked loop lets its lease go", "if is_working and (", "if (", OVERLOAD),
-        ("so does one that spins", " < HELPED_UNTIL", "", OVERLOAD),
+        ("a blocked loop lets its lease go", "elif is_working:", "else:", OVERLOAD),
+        ("so does one that spins", "overdue < self._patience_seconds(now)", "True", OVERLOAD),
+        (
+            "a slow step gets longer the next time",
+            "            self._end_stretch(now)",
+            "            pass",
+            OVERLOAD,
+        ),
     ),
     "coordinator/storage/follower.py": (
         ("a copy is checked", "not await has_record(self._store, state.index, last)", "False", FOLLOWER),

@@ -50,8 +50,9 @@ def check_short_rule(history: History, findings: Findings, verdict: Event, decid
     without = history.controls.get((suspect.parent, suspect.change), ())
     struck = [c for c in without if has_failed(c) and started(c) > since and common <= c.told.keys()]
     require(not (common and struck), "a control had failed the same test without it")
-    change = history.changes[verdict["change"]]
-    has_returned = change.approval and change.approval.get("retry_of")
+    # The record may begin after its approval.
+    change = history.changes.get(verdict["change"])
+    has_returned = change and change.approval and change.approval.get("retry_of")
     require(not (has_returned or is_of_ci(deciding)), "it had to have the full proof first")
     ahead = history.candidates.get(suspect.parent or 0)
     is_awaited = ahead and ahead.passed_above - {suspect.change}

@@ -2,6 +2,9 @@
 
 Overload must not be taken for a fault, since another leader would get the same load, and would start cold.
 A loop that is stuck still lets the lease go.
+
+Nothing tells a slow step from an endless one until it ends. A step is stored only then, so every leader would
+repeat one that outlasts its lease. So a process that has come through such a step allows longer for the next.
 """
 
 import asyncio
@@ -27,6 +30,9 @@ LOOKS_PER_LEASE = 8
 # A thread renews the lease once the loop has not done so for this share of one. After so many whole leases it
 # takes the loop to be going round in circles, and stops.
 HELPED_FROM, HELPED_UNTIL = 0.4, 15
+# After a longer stretch of work, it helps for this multiple of that. It goes back to the usual once so many
+# times that stretch have passed, by when each other coordinator has had its try.
+PATIENCE_FACTOR, REMEMBERED_FACTOR = 3, 20
 # A loop that gets less of a core than this is stuck, and not busy.
 LEAST_WORKING_SHARE = 0.05
 
@@ -81,6 +87,10 @@ class LeaseHelper:
         self._lease_seconds = config.cluster.lease_seconds
         self._loops_clock = time.pthread_getcpuclockid(threading.get_ident())
         self._stopped, self._may_be_needed = threading.Event(), threading.Event()
+        # The loop has worked for so long without renewing its lease.
+        self._stretch_seconds = 0.0
+        # This is the longest such stretch that has ended lately, and when it may be forgotten.
+        self._longest_stretch = (0.0, 0.0)
 
     async def run(self) -> None:
         # A lone coordinator has nobody to lose its lease to.
@@ -106,11 +116,24 @@ class LeaseHelper:
             await store.close()
 
     async def _look(self, store: Store) -> None:
-        worked, seconds = time.clock_gettime(self._loops_clock), self._lease_seconds / LOOKS_PER_LEASE
-        await asyncio.sleep(seconds)
-        is_working = time.clock_gettime(self._loops_clock) - worked >= LEAST_WORKING_SHARE * seconds
-        if is_working and (renewal := self._last_renewal()):
-            term, at = renewal
-            if HELPED_FROM < (time.monotonic() - at) / self._lease_seconds < HELPED_UNTIL:
+        worked, began = time.clock_gettime(self._loops_clock), time.monotonic()
+        await asyncio.sleep(self._lease_seconds / LOOKS_PER_LEASE)
+        now, renewal = time.monotonic(), self._last_renewal()
+        is_working = time.clock_gettime(self._loops_clock) - worked >= LEAST_WORKING_SHARE * (now - began)
+        if not renewal or (overdue := now - renewal[1]) <= HELPED_FROM * self._lease_seconds:
+            self._end_stretch(now)
+        elif is_working:
+            self._stretch_seconds += now - began
+            if overdue < self._patience_seconds(now):
                 with contextlib.suppress(Unavailable):
-                    await store.renew(term)
+                    await store.renew(renewal[0])
+                self._stretch_seconds += time.monotonic() - now
+
+    def _end_stretch(self, now: float) -> None:
+        seconds, self._stretch_seconds = self._stretch_seconds, 0.0
+        if PATIENCE_FACTOR * seconds > self._patience_seconds(now):
+            self._longest_stretch = seconds, now + REMEMBERED_FACTOR * seconds
+
+    def _patience_seconds(self, now: float) -> float:
+        seconds, until = self._longest_stretch
+        return max(HELPED_UNTIL * self._lease_seconds, PATIENCE_FACTOR * seconds if now < until else 0)

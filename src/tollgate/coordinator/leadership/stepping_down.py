@@ -6,11 +6,12 @@ that is only slow stays, and two coordinators with the same trouble never take t
 | The leader can't ...                                      | It steps down for a standby that ...      |
 | --------------------------------------------------------- | ----------------------------------------- |
 | use its disk, or reach the store, the origin or any cell  | keeps passing the checks of `why_unfit`   |
+| read its copy of the archive                              | keeps passing them too                    |
 | fetch some commit, as for want of room                    | has fetched that commit                   |
 | merge or pack the first change, as for want of memory     | has made that merge                       |
 | push a landing                                            | has made real pushes that the host took   |
 
-`Election` runs one watch for each row, and resigns when one raises `SteppingDown`. The standby's side of each
+`Election` runs the watches, and resigns when one raises `SteppingDown`. The standby's side of each
 check is here too, and `http/server.py` serves it.
 """
 
@@ -117,6 +118,8 @@ async def why_unfit(context: CoordinatorContext, name: str) -> str | None:
     """Says what would keep this coordinator from leading. It waits for as long as the origin takes."""
     if context.disk.problem:
         return context.disk.problem
+    if context.moved.is_damaged:
+        return "can't read its copy of the archive"
     cells = (_reaches_cell(context, name, url) for url in context.config.cluster.cells.values())
     reads_store, fetches, pushes, *reached = await asyncio.gather(
         # This request takes several packets, since a link that loses large ones still renews a lease.
@@ -146,7 +149,8 @@ async def step_down_if_unfit(context: CoordinatorContext, name: str, leader: Con
     peers, checks = peers_of(context, name), 0
     while True:
         await rest(CHECK_SECONDS, if_idle=CHECK_SECONDS * (1 if checks else TROUBLED_CHECKS))
-        checks = checks + 1 if leader.own_problem or leader.is_cut_off() else 0
+        is_troubled = leader.own_problem or leader.is_cut_off() or context.moved.is_damaged
+        checks = checks + 1 if is_troubled else 0
         if peers and checks >= TROUBLED_CHECKS:
             contest = _Contest(context, leader)
             await race(contest.prove_fit(name), *(contest.follow(*peer) for peer in peers.items()))

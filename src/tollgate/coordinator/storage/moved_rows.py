@@ -27,8 +27,9 @@ log = structlog.get_logger()
 LOOK_SECONDS, RETRY_SECONDS = 60.0, 2.0
 # A read waits this long for a coordinator that is still fetching.
 WAIT_SECONDS = 3.0
-# Between two fetches of the whole archive, for a copy that seems damaged.
-ANEW_SECONDS = 600.0
+# A copy that may be damaged is fetched whole only so often. One that has failed a read is fetched at once,
+# unless the last fetch ended less than so many times its own length ago.
+ANEW_SECONDS, ANEW_REST_FACTOR = 600.0, 10
 
 
 class Head(Struct, frozen=True):
@@ -52,7 +53,9 @@ class MovedRows:
         self.trouble: str | None = None
         self._changing = asyncio.Lock()
         self._is_due, self._looked = asyncio.Event(), Notifier()
-        self._is_damaged, self._fetched_anew_at = False, -math.inf
+        # A read of this coordinator's copy has failed, and it has not been replaced since.
+        self.is_damaged = False
+        self._fetched_anew_at, self._fetch_seconds = -math.inf, 0.0
 
     async def close(self) -> None:
         await self._ref.close()
@@ -79,7 +82,7 @@ class MovedRows:
         try:
             blobs = await self._ref.read([*blocks])
         except GitFailed as error:
-            self._is_damaged = True
+            self.is_damaged = True
             self._is_due.set()
             raise _unreadable(str(error)) from None
 
@@ -138,19 +141,23 @@ class MovedRows:
             # Git's words may not show whose fault it is.
             if not await self._fetch_anew(head):
                 raise
-        if self._is_damaged and not await self._fetch_anew(head):
+        if self.is_damaged and not await self._fetch_anew(head):
             raise GitFailed("this coordinator's copy is damaged, and is yet to be fetched again")
 
     async def _fetch_anew(self, head: Head) -> bool:
-        if time.monotonic() < self._fetched_anew_at + ANEW_SECONDS:
+        rest = min(ANEW_SECONDS, ANEW_REST_FACTOR * self._fetch_seconds if self.is_damaged else math.inf)
+        if time.monotonic() < self._fetched_anew_at + rest:
             return False
         async with self._changing:
-            self._fetched_anew_at = time.monotonic()
+            began = time.monotonic()
             try:
                 await self._ref.fetch_anew(head.newest)
             except Unavailable:
                 return False
-            self._is_damaged = False
+            finally:
+                self._fetched_anew_at = time.monotonic()
+                self._fetch_seconds = self._fetched_anew_at - began
+            self.is_damaged = False
         await self.confirm(head.secret, head.newest, may_push=False)
         return True
 

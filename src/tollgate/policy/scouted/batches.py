@@ -263,9 +263,8 @@ class ScoutBatches:
         """`base`, and then just these changes and their parents. None if it does not merge."""
         state, tip = round.planner.state, base
         after = -math.inf if base is state.root else state.changes[base.change or 0].place
-        changes = {each.place: each for member in members for each in state.with_parents(member.change)}
-        for place in sorted(changes):
-            if place > after and (tip := round.planner.extend(tip, changes[place])).broken:
+        for change in state.with_parents(*(member.change for member in members)):
+            if change.place > after and (tip := round.planner.extend(tip, change)).broken:
                 return None
         return tip
 
