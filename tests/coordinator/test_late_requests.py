@@ -3,7 +3,7 @@
 import pytest
 from aiohttp import web
 
-from tests.coordinator.backups import refusal
+from tests.coordinator.backups import catch_up_from, lead_until_caught_up, refusal, restore_into, take_backup
 from tests.coordinator.rig import until
 from tests.coordinator.test_cut_off import one_queued
 from tollgate.api.client import Client
@@ -134,3 +134,32 @@ async def test_an_undated_take_over_replaces_nobody(site, other):
     await refusal(other)
     with pytest.raises(Undated):
         await other.current.service.take_over(RAW)
+
+
+def date_for(leader, path):
+    with pytest.raises(Undated) as refused, leader.leader.late_requests.serving(path, 0):
+        pass
+    return refused.value.facts["index"]
+
+
+@pytest.mark.parametrize("arrives", ["before the store is compared", "once it has caught up"])
+async def test_a_date_from_before_a_restore_is_older_than_every_order(site, arrives):
+    await lead_until_caught_up(site)
+    backup, site.farm.held = await take_backup(site), True
+    for name in "ABC":
+        change = await site.approve(site.host.change(name))
+        await site.ask(lambda service: service.withdraw(change.id))  # noqa: B023
+    last = int(date_for(site.current, "/v1/changes"))
+    if arrives == "once it has caught up":
+        leader = await catch_up_from(site, backup)
+    else:
+        await restore_into(site, backup, confirmed=False)
+        leader = await site.elect()
+        await refusal(site)
+    late = leader.leader.late_requests
+    for action in ("changes", "retries", "promote", "pause", "resume", "drain", "quarantine", "take-over"):
+        for seen in range(last + 1):
+            with pytest.raises(Undated), late.serving(f"/v1/{action}", seen):
+                pass
+        with late.serving(f"/v1/{action}", date_for(leader, f"/v1/{action}")):
+            pass

@@ -7,7 +7,7 @@ from tollgate.coordinator.service.late_requests import LateRequests
 
 
 def test_a_take_over_from_before_this_term_is_turned_away():
-    requests = LateRequests(index=100)
+    requests = LateRequests(100, lambda: True)
     with pytest.raises(Undated), requests.serving("/v1/take-over", seen=99):
         pass
     with requests.serving("/v1/take-over", seen=100):

@@ -189,7 +189,7 @@ LISTED = {
     ],
     "coordinator/service/late_requests.py": [
         ("an undated request undoes no order", "if by.is_undated:", "if False:"),
-        ("nor does a late one", "seen < self._last_undone_by(action)", "False"),
+        ("nor does a late one", "seen >= self._last_undone_by(action)", "True"),
     ],
     "coordinator/landing/held_orders.py": [
         ("a bare id withdraws nothing", "return bool(order.commit) if", "return True if"),

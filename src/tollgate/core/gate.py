@@ -664,6 +664,14 @@ class Gate:
 
     # Deciding.
 
+    @property
+    def _is_current(self) -> bool:
+        """Whether the gate may decide anything by itself. Until main is read, the store may be an old copy.
+
+        A leader reads main only once it has compared the store with the origin, and a restore has caught up.
+        """
+        return bool(self.state.main) and not self.pauses.find("main_unread", "backup")
+
     def step(self, now: float, time_of_day: float | None = None) -> Ready:
         """Decides what follows from the events since the last step.
 
@@ -679,13 +687,14 @@ class Gate:
         pause_due = follow_clock(ledger, time_of_day or now)
         expiry_due = quarantine_orders.follow_clock(ledger, time_of_day or now)
         self._note_records()
-        self._keep_urgent_changes_first()
+        if self._is_current:
+            self._keep_urgent_changes_first()
         fallback = self._review_fallback()
         wakes, error = [ledger.dispatch_due(), pause_due, expiry_due], None
         if ledger.cancel_next_batch():
             # No policy sees a void chain build that is live.
             wakes.append(now)
-        elif state.main and self._is_configured():
+        elif self._is_current and self._is_configured():
             pauses.forget_stale_refusal(now)
             self._follow_edits()
             wakes.append(self._advisor.step(now, self.job_sets.main))
@@ -755,8 +764,7 @@ class Gate:
 
     def _keep_urgent_changes_first(self) -> None:
         """Promotes them again if a parent that is no longer urgent would hold them behind a pause."""
-        # Until main is read the store may be an old copy, and this would pass for its latest order.
-        if self._urgency_may_have_lapsed and not (self.state.landing or self.pauses.find("main_unread")):
+        if self._urgency_may_have_lapsed and not self.state.landing:
             if changes := urgency.held_back(self.state):
                 self.write(r.Promoted(self._ledger.now, changes, urgent=False))
                 self._note_records()

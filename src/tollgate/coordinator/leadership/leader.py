@@ -109,7 +109,9 @@ class Leader:
         self.publisher = Publisher(
             mirror, context.folder, context.tokens, term.epoch, config.checkout, git_credentials(config)
         )
-        self.late_requests = LateRequests(state.event_index(last_index + 1))
+        self.late_requests = LateRequests(
+            state.event_index(last_index + 1), lambda: self._takeover.trusts_store
+        )
         identity, lander_is_due = Identity(store, term), asyncio.Event()
         mode = mode_of(config.repo)
         self.origin = origin = mode.origin(

@@ -6,7 +6,7 @@ So one without that header may undo only an order that it names.
 
 import contextlib
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 import msgspec
 
@@ -36,6 +36,8 @@ _ORDERS: dict[str, type[r.Fact]] = {
     "drain": r.Drained,
     "quarantine": r.Quarantined,
 }
+# A date that is given out before the store is known to be current has at least this fraction.
+_PROVISIONAL = 0.5
 
 
 def require_date(by: Caller, undoing: str) -> None:
@@ -55,7 +57,10 @@ def seen_in(headers: Mapping[str, str]) -> float | None:
 
 
 class LateRequests:
-    def __init__(self, index: int) -> None:
+    """A restore loses orders and their dates. So a date from before it counts as older than every order."""
+
+    def __init__(self, index: int, is_store_current: Callable[[], bool]) -> None:
+        self._is_store_current = is_store_current
         # By kind of record, an event that is no earlier than the last. Any may precede the term.
         self._last: dict[type[r.Fact], float] = {
             kind: index for kinds in _COULD_UNDO.values() for kind in kinds
@@ -64,14 +69,15 @@ class LateRequests:
 
     def observe(self, records: Iterable[r.Record], index: int) -> None:
         self._index = max(self._index, index)
-        for kind in self._last.keys() & set(map(type, records)):
+        kinds = set(map(type, records))
+        for kind in self._last.keys() if r.Restored in kinds else self._last.keys() & kinds:
             self._last[kind] = self._index
 
     @contextlib.contextmanager
     def serving(self, path: str, seen: float | None) -> Iterator[None]:
         """`seen` is an event that the sender knew of."""
         action = path.rpartition("/")[2]
-        if seen is not None and action in _COULD_UNDO and seen < self._last_undone_by(action):
+        if seen is not None and action in _COULD_UNDO and not self._is_recent(seen, action):
             raise self._refusal(action, "it could undo one")
         if kind := _ORDERS.get(action):
             # An order may write no record, so it is dated between the last event and the next.
@@ -81,11 +87,18 @@ class LateRequests:
         except Undated as undoing:
             raise self._refusal(action, str(undoing)) from None
 
+    def _is_recent(self, seen: float, action: str) -> bool:
+        # While the store may be a backup, a later date than it knows may come from the lost records.
+        is_own = self._is_store_current() or seen % 1 >= _PROVISIONAL
+        return is_own and seen >= self._last_undone_by(action)
+
     def _last_undone_by(self, action: str) -> float:
         return max(self._last[kind] for kind in _COULD_UNDO[action])
 
     def _refusal(self, action: str, undoing: str) -> Undated:
         index = self._last_undone_by(action)
+        if not self._is_store_current():
+            index = self._index = max(self._index, math.floor(self._index) + _PROVISIONAL)
         refusal = Undated(
             f"this request may be older than an order, and {undoing}: if you still mean it, send it again"
             f" with the header `{SEEN_HEADER}: {index}`"

@@ -278,7 +278,7 @@ class Advisor:
             return None
         if self._job != state.job:
             self._job, self._due = state.job, dict.fromkeys(state.queue)
-        if not self._due or state.known_below is not None:
+        if not self._due:
             return None
         for id in [*islice(self._due, ASKED_AT_ONCE)]:
             del self._due[id]
