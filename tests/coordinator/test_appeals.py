@@ -27,7 +27,10 @@ pytestmark = pytest.mark.usefixtures("quick_appeals")
 def forge(monkeypatch):
     """Only what a return asks of a forge. tests/forge/test_overturns.py has real ones."""
     forge = SimpleNamespace(
-        returns=SimpleNamespace(vet=mock.AsyncMock(return_value=())), follow=mock.Mock(), adopt=mock.Mock()
+        returns=SimpleNamespace(vet=mock.AsyncMock(return_value=([], None)), asleep=set()),
+        follow=mock.Mock(),
+        adopt=mock.Mock(),
+        look_at_head=mock.Mock(),
     )
     monkeypatch.setattr(returns.Returns, "_bridge", property(lambda _: forge, lambda *_: None), raising=False)
     monkeypatch.setattr(returns, "LOOK_SECONDS", 0.02)
@@ -233,7 +236,7 @@ async def test_a_new_leader_takes_a_withdrawal_to_the_origin_that_the_last_did_n
 async def test_a_return_waits_for_a_forge_that_is_away(site, forge):
     await site.elect()
     failed = await fails(site)
-    forge.returns.vet.side_effect = [Unavailable("no answer"), Unavailable("no answer"), ()]
+    forge.returns.vet.side_effect = [Unavailable("no answer"), Unavailable("no answer"), ([], None)]
     trouble_ends(site)
     await returns_and_lands(site, failed)
 

@@ -8,7 +8,7 @@ from tests.coordinator.rig import until
 from tests.coordinator.test_admission import at_once, request
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.approvals import admission, applicants
-from tollgate.coordinator.approvals.applicants import Applicant, Line, Moment
+from tollgate.coordinator.approvals.applicants import Applicant, Line
 from tollgate.forge.interface import VettedApproval
 from tollgate.git.mirror import surveyor
 from tollgate.git.mirror.mirror import Mirror
@@ -23,7 +23,7 @@ def small_crowds(monkeypatch):
 
 
 def applicant(commit: str, covers: str | None) -> Applicant:
-    made = Applicant(VettedApproval(request(commit * 40), ""), Moment((), 0), False, None)
+    made = Applicant(VettedApproval(request(commit * 40), ""), 0, False, None)
     made.covers = tuple(each * 40 for each in covers) if covers else None
     return made
 

@@ -127,7 +127,7 @@ class Proposal:
 
 
 class Queue:
-    restored_at = 0
+    restored_at = index = 0
     tries = SimpleNamespace(has_tries=lambda _: False, ended_on_pulls=lambda _: {})
 
     def __init__(self, world):
@@ -164,8 +164,8 @@ class Queue:
     def stop_waiting(self, number):
         pass
 
-    async def withdraw(self, id, note):
-        self.amend(id, state="withdrawn", note=note, ended_at=self._world.now)
+    async def withdraw(self, id, note, for_check=False):
+        self.amend(id, state="withdrawn", note=note, left_for_check=for_check, ended_at=self._world.now)
 
     def hold(self, changes, outage):
         self.held = {*changes}

@@ -50,6 +50,7 @@ def failure_of(*shards, confirmation="confirmed"):
         passes_alone=True,
         note="",
         may_return=False,
+        left_for_check=False,
         confirmation=confirmation,
         awaits_proof=confirmation == "pending",
         upheld_by=(),
@@ -94,6 +95,7 @@ def test_a_withdrawal_names_the_person():
     change = SimpleNamespace(
         id=2, state="withdrawn", commit="c", note="withdrawn on request", withdrawn_by="@bob", because_of=[]
     )
+    change.left_for_check, change.no_return = False, ""
     messages = Messages("http://127.0.0.1", ForgeSettings(url="http://127.0.0.1", repo="a/b"))
     status = messages.ending(SimpleNamespace(change=change, builds=[], evidence=[], causes=[]))
     assert status.text == "Withdrawn: withdrawn on request by @bob"

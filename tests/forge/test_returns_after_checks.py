@@ -1,123 +1,25 @@
-"""A pull request that left the queue only for a pending check returns by itself, unless it is withdrawn."""
+"""A pull request that left the queue only for a pending check returns by itself, unless it is withdrawn.
+
+tests/coordinator/test_returns_after_checks.py has the many orders of events, on a forge in memory.
+"""
 
 import pytest
 
 from tests.cluster.harness import until
 from tests.forge.test_requests import LINT, queued, stays_out, world  # noqa: F401
 
-SETTINGS = "hold_seconds = 1e-9\nsync_seconds = 0.001"
 
-
-@pytest.fixture
-def forge(world):  # noqa: F811
-    world.start(SETTINGS)
-    return world
-
-
-def leaves(forge, pull):
-    forge.require(pending=LINT)
-    assert not forge.may_land(pull.changes[-1])
-    forge.recheck_holds()
-    forge.tick()
-    assert pull.states[-1] == "withdrawn"
-    return pull
-
-
-def call_off(forge, change):
-    return forge.runner.run(forge._bridge.call_off_return(change))
-
-
-@pytest.mark.parametrize("way", ["a review", "a command", "a token"])
-def test_it_returns_each_time_and_under_any_leader(forge, way):
-    pull = forge.open()
-    {
-        "a review": pull.review,
-        "a command": lambda: pull.say("/merge"),
-        "a token": lambda: forge.approve_by_token(pull),
-    }[way]()
-    for times in (1, 2):
-        assert leaves(forge, pull).status.text == f"Not queued: {LINT}"
-        forge.start(SETTINGS)
-        forge.require()
-        assert pull.states == [*["withdrawn"] * times, "queued"]
-    assert forge.may_land(pull.changes[-1])
-
-
-@pytest.mark.parametrize("is_by_token", [False, True])
-@pytest.mark.parametrize("how", ["/cancel", "a push", "a request for changes", "a withdrawal", "a restore"])
-def test_it_stays_out_after_anything_that_would_have_withdrawn_it(forge, how, is_by_token):
-    pull = forge.open()
-    forge.approve_by_token(pull) if is_by_token else pull.say("/merge")
-    leaves(forge, pull)
-    {
-        "/cancel": lambda: pull.say("/cancel"),
-        "a push": pull.push,
-        "a request for changes": pull.refuse,
-        "a withdrawal": lambda: call_off(forge, pull.changes[0]),
-        # The backup may lack a withdrawal.
-        "a restore": lambda: setattr(forge.queue, "restored_at", forge.now),
-    }[how]()
-    stays_out(forge, pull, "withdrawn")
+def test_the_gates_own_question_still_needs_an_answer(world):  # noqa: F811
+    world.start("hold_seconds = 1e-9\nsync_seconds = 0.001")
+    world.miss_a_change_of(pull := queued(world))
+    world.require(pending=LINT)
+    assert not world.may_land(pull.changes[0])
+    world.recheck_holds()
+    world.tick()
+    assert not pull.changes[0].left_for_check
+    stays_out(world, pull, "withdrawn")
     pull.say("/merge")
     assert pull.states == ["withdrawn", "queued"]
-
-
-@pytest.mark.parametrize("is_by_token", [False, True])
-def test_a_withdrawal_of_the_first_change_reaches_the_last_in_its_place(forge, is_by_token):
-    pull = forge.open()
-    forge.approve_by_token(pull) if is_by_token else pull.review()
-    leaves(forge, pull)
-    forge.require()
-    assert call_off(forge, pull.changes[0]) == pull.changes[1]
-    assert not forge.may_land(pull.changes[1])
-
-
-def test_also_if_the_gate_queued_that_one_after_an_overturn(forge):
-    pull = leaves(forge, queued(forge))
-    forge.require()
-    forge.queue.amend(pull.changes[1].id, state="failed", reason="tests", ended_at=forge.now)
-    forge.tick()
-    pull.say("/merge")
-    forge.queue.amend(pull.changes[2].id, retry_of=pull.changes[1].id)
-    assert call_off(forge, pull.changes[0]) == pull.changes[2]
-
-
-def test_but_not_a_change_that_a_later_request_queued(forge):
-    pull = leaves(forge, queued(forge))
-    call_off(forge, pull.changes[0])
-    forge.require()
-    pull.say("/merge")
-    assert call_off(forge, pull.changes[0]) == pull.changes[0]
-    assert forge.may_land(pull.changes[1])
-
-
-@pytest.mark.parametrize("ending", ["failed", "withdrawn"])
-def test_any_other_ending_of_the_change_that_returned_is_final(forge, ending):
-    pull = leaves(forge, queued(forge))
-    forge.require()
-    forge.end(pull.changes[1], ending)
-    stays_out(forge, pull, "withdrawn", ending)
-
-
-@pytest.mark.parametrize("when", ["while it is queued", "while it is out"])
-def test_the_gates_own_question_still_needs_an_answer(forge, when):
-    pull = queued(forge)
-    if when == "while it is queued":
-        forge.miss_a_change_of(pull)
-    leaves(forge, pull)
-    if when == "while it is out":
-        forge.miss_a_change_of(pull)
-    assert pull.changes[0].note.startswith("it may return") == (when == "while it is out")
-    stays_out(forge, pull, "withdrawn")
-    pull.say("/merge")
-    assert pull.states == ["withdrawn", "queued"]
-
-
-def test_one_that_the_gate_had_queued_after_an_overturn_is_promised_no_return(forge):
-    pull = queued(forge)
-    forge.queue.amend(pull.changes[0].id, retry_of=99)
-    assert not leaves(forge, pull).changes[0].note.startswith("it may return")
-    stays_out(forge, pull, "withdrawn")
 
 
 def held_up(team, *pulls):

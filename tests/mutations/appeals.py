@@ -5,6 +5,7 @@ from tests.mutations.mutation import Mutation
 STORIES, LEADER = "tests/stories/test_appeals.py", "tests/coordinator/test_appeals.py"
 FORGES, CI = "tests/forge/test_overturns.py", "tests/ci/test_overturns.py"
 TREES, PENDING = "tests/coordinator/test_failed_trees.py", "tests/coordinator/test_pending_verdicts.py"
+RETURNS, CHECKS = "tests/coordinator/test_returns.py", "tests/coordinator/test_returns_after_checks.py"
 
 LISTED = {
     ("core/appeals/apply_appeals.py", STORIES): [
@@ -26,34 +27,29 @@ LISTED = {
             "[*appeal.stops, seconds]",
             "[seconds * bool(appeal.passes)]",
         ),
-        ("a newer approval bars a return", "if _is_replaced(", "if False and _is_replaced("),
+        ("a newer approval bars a return", "earlier.no_return = why", "pass"),
         ("so does a withdrawal of a commit inside", "if not other.no_return:", "if False:"),
-        ("so does a fix-up on top", "alike | held", "alike"),
+    ],
+    ("core/appeals/work.py", STORIES): [("so does a fix-up on top", "yield from approval.covers", "pass")],
+    ("core/appeals/work.py", RETURNS): [
+        ("so does an amendment", "elif _may_share_a_file(earlier, newer, changes):", "elif False:"),
+        ("a top that only waits replaces nothing", " or earlier.id in awaited()", ""),
+    ],
+    ("forge/terms.py", CHECKS): [
+        ("a refusal ends a return after a check", "change.left_for_check or ruling.is_draft", "False"),
     ],
     ("core/appeals/model.py", STORIES): [
         ("only a pull request returns", "return is_wanted and ", "return "),
-        (
-            "a returned change does not",
-            "(has_used_its_return(change) or change.no_return)",
-            "change.no_return",
-        ),
-        (
-            "nor one that is withdrawn",
-            "(has_used_its_return(change) or change.no_return)",
-            "has_used_its_return(change)",
-        ),
+        ("a returned change does not", "not has_used_its_return(change))", "True)"),
+        ("nor one that is withdrawn", " and not change.no_return", ""),
     ],
     ("core/appeals/rebuilds.py", STORIES): [
         ("a slow rebuild is waited for", "appeal.passes_lacking(self._state.thresholds)", "99"),
         ("a rebuild gives way", "if held > max(0, free_workers):", "if False:"),
         ("also to a build that no free worker suits", " if now < crowded_at else 0", ""),
     ],
-    ("coordinator/approvals/admission.py", LEADER): [
-        (
-            "a withdrawal beats a return",
-            "if applicant.replaces and not self._state",
-            "if False and not self._state",
-        ),
+    ("core/requests.py", LEADER): [
+        ("a withdrawal beats a return", "require_returnable(self._state, ended)", "pass"),
     ],
     ("coordinator/service/returns.py", LEADER): [
         ("a commit returns once", "raise Conflict(ONLY_ONCE)", "pass"),
@@ -81,14 +77,14 @@ LISTED = {
         ("a new leader saves a confirmation", "in lately_upheld(self._state))", "in ())"),
     ],
     ("coordinator/service/commands.py", PENDING): [
-        ("only a saved confirmation refuses a withdrawal", "meant.upheld_by or ", ""),
+        ("only a saved confirmation refuses a withdrawal", "ended.upheld_by or ", ""),
     ],
     ("ci/preparer.py", CI): [("a purged commit is not pushed", "if build.is_spare:", "if False:")],
-    ("coordinator/service/commands.py", FORGES): [
-        ("a withdrawal passes on", "if change.retried_as else change", "if False else change"),
+    ("core/appeals/returns.py", "tests/coordinator/test_held_orders.py"): [
+        ("a withdrawal passes on", "change.retried_as or 0", "0"),
     ],
     ("forge/entry.py", FORGES): [
-        ("a return needs the same head", "terms.departure(judged.pull, failed) or why", "why"),
+        ("a return needs the same head", "self._terms.departure(judged.pull, ended) or ", ""),
     ],
 }
 

@@ -22,7 +22,11 @@ LISTED = {
         ("an archived parent that failed stays needed", "needs=(*unmet, *lost)", "needs=(*lost,)"),
         ("a parent that was withdrawn meanwhile is needed", "(*unmet, *lost)", "(*unmet,)"),
         ("a parent that ends during the pin's push is needed", "needs=unmet)", "needs=())"),
-        ("an earlier request does not undo a withdrawal", "applicant.withdrawn.get(found.commit)", "None"),
+        (
+            "an earlier request does not undo a withdrawal",
+            "self._engine.withdrawals.of(found.commit, applicant.since)",
+            "None",
+        ),
         ("a purged commit is refused", " or purged.get(applicant.request.commit)", ""),
         ("a retry covers no more", "if within is not None and ", "if False and "),
         ("a child does not overtake its parent", " or each.request.commit in brought", ""),

@@ -18,7 +18,7 @@ LISTED = {
         ("though it is excused", "if not each.excused or each.ended_index > since", "if not each.excused"),
         ("even by its name", "shows_alike(proof.controls, failures, flaky)", "False"),
         ("and those of others", " or self._others_fail()", ""),
-        ("a replaced change gets its proof first", " or change.no_return", ""),
+        ("a replaced change gets its proof first", "change.no_return or ", ""),
         ("so does an urgent one", " or change.urgent", ""),
     ],
     ("core/proof/controls.py", RULE): [
@@ -29,7 +29,7 @@ LISTED = {
         ),
         ("the archive leaves an older main's veto", "(ahead.void and not ahead.landed)", "ahead.void"),
     ],
-    ("core/proof/early_verdict.py", PENDING): [("and a returned one", "has_used_its_return(change) or ", "")],
+    ("core/proof/early_verdict.py", PENDING): [("and a returned one", "(change, *children)", "children")],
     ("core/rules.py", RULE): [
         ("a pass must be waiting", " and early_verdict.holds_up_a_pass(proof.state, head)", ""),
         ("only in a large pool", "    if context.capacity >= LARGE_FROM:", "    if True:"),

@@ -189,10 +189,10 @@ LISTED = (
         f"{CLEARANCE}a_new_rule_that_the_gate_cannot_judge_pauses_it_and_empties_no_queue",
     ),
     (
-        "coordinator/approvals/retry.py",
+        "coordinator/service/approvals.py",
         "a retry keeps its pull request",
-        "change.pull, needs",
-        "None, needs",
+        "earlier.pull, ",
+        "None, ",
         f"{CLEARANCE}an_admins_retry_stays_tied_to_the_pull_request[gitea]",
     ),
     (
@@ -826,20 +826,12 @@ LISTED = (
         'if obstacle := "":',
         "tests/forge/test_spent_requests.py::test_nor_does_a_retry",
     ),
-    *(
-        (file, name, old, new, "tests/forge/test_returns_after_checks.py")
-        for file, name, old, new in [
-            ("forge/clearance.py", "a question is no check", "finding.pending != ASK_AGAIN", "True"),
-            ("forge/eligibility.py", "a return can be called off", "if is_called_off:", "if False:"),
-            ("forge/reconciler.py", "a restore ends a return", "if request.renewed_after:", "if False:"),
-            ("forge/reconciler.py", "a withdrawal follows an overturn", "line[-1].retry_of or ", ""),
-            (
-                "coordinator/service/commands.py",
-                "a withdrawal ends a failed return",
-                " and not last.may_return",
-                "",
-            ),
-        ]
+    (
+        "forge/clearance.py",
+        "a question is no check",
+        "finding.pending != ASK_AGAIN",
+        "True",
+        "tests/forge/test_returns_after_checks.py",
     ),
     (
         "forge/outage_windows.py",

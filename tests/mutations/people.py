@@ -35,7 +35,7 @@ LISTED = {
         ("only an owner retries", "await objection(change)", "None"),
         (
             "a retry leaves others' children",
-            "await objection(child):\n                        seen",
+            "await objection(last):\n                        seen",
             "None:\n                        seen",
         ),
     ],

@@ -529,4 +529,4 @@ def test_the_children_of_a_broken_change_leave_the_state_with_it(gate):
     gate.hears_appeals()
     gate.world.archive_ended(100)
     gate.settle()
-    assert not gate.world.state.changes and not gate.world.state.indexes.open_by_name
+    assert not gate.world.state.changes and not gate.world.state.indexes.open_work

@@ -233,15 +233,19 @@ class ChangeView(Struct, kw_only=True):
     # The builds whose passes overturned its verdict. Or else why its proof could not be completed.
     overturned_by: tuple[int, ...] = ()
     lapsed: str = ""
-    # It has failed, and the gate might yet queue it again. A withdrawal meanwhile makes it `called_off`.
+    # It has left the queue only for a pending check, of its own pull request or of one beneath it.
+    left_for_check: bool = False
+    # It has ended, and the gate might yet queue it again. A withdrawal meanwhile makes it `called_off`.
     may_return: bool = False
     called_off: bool = False
     # The change that the gate has queued in its place, or why it will not.
     retried_as: int | None = None
     no_return: str = ""
-    # The failed change in whose place the gate has queued it, and that one's key.
+    # The change in whose place the gate has queued it.
     retry_of: int | None = None
+    # If nobody asked for it anew, it rests on the request that had this key, and that queued this change.
     first_key: str = ""
+    first_change: int = 0
     # The pull request whose rules it is held to.
     pull: int | None = None
     # When it was asked for, by the clock of that pull request's forge.

@@ -6,6 +6,7 @@ from tollgate.audit.history import Build, Change, History
 
 PASSES, PASSES_PER_FAILURE = 11, 2
 ROUNDING_SECONDS = 0.002
+AFTER_CHECK = "tollgate-after-check-"
 
 
 def overturned_by(event: Event) -> int | None:
@@ -24,11 +25,15 @@ class AppealChecks:
         self._unproven: set[int] = set()
         self._lapsed: set[int] = set()
         self._called_off: set[int] = set()
+        # These left the queue for a pending check, or failed only for such changes.
+        self._left_for_check: set[int] = set()
         self._returned_changes: set[int] = set()
         self._returned_commits: set[str] = set()
         self._overturned: set[int] = set()
         # By commit and by pull request: the record of its latest approval.
         self._approved_at: dict[str | int, int] = {}
+        # Likewise by commit, but for any approval that covers it.
+        self._covered_at: dict[str, int] = {}
 
     def check(self, event: Event) -> None:
         history = self._history
@@ -40,6 +45,11 @@ class AppealChecks:
                 self._overturned.add(event["change"])
             case "rejected" if event.get("is_pending"):
                 self._unproven.add(event["change"])
+            case "withdrawn" if event.get("for_check"):
+                self._left_for_check.add(event["change"])
+            case "rejected" if (failed := history.changes.get(event["change"])) and failed.approval:
+                if not self._left_for_check.isdisjoint(failed.approval.get("needs", ())):
+                    self._left_for_check.add(failed.id)
             case "upheld":
                 self._unproven.discard(event["change"])
             case "lapsed":
@@ -98,14 +108,20 @@ class AppealChecks:
     def _approval(self, approval: Event, event: Event) -> None:
         if id := approval.get("retry_of"):
             what, commit = f"change {id} returned as change {approval['id']}", approval["commit"]
-            is_first = id not in self._returned_changes and commit not in self._returned_commits
+            is_after_check = id in self._left_for_check or (
+                approval["key"].startswith(AFTER_CHECK) and (self._history.trimmed or self._history.restores)
+            )
+            is_first = id not in self._returned_changes and (
+                is_after_check or commit not in self._returned_commits
+            )
             self._require("returned", is_first, f"{what}, though the gate had queued its commit again before")
             self._returned_changes.add(id)
-            self._returned_commits.add(commit)
+            self._returned_commits.update(() if is_after_check else [commit])
             if not self._history.catching_up:
                 self._require("returned", id not in self._called_off, f"{what} after it was withdrawn")
                 self._grounds(id, event, what)
         self._approved_at |= dict.fromkeys(_work_of(approval), int(event["index"]))
+        self._covered_at |= dict.fromkeys(approval.get("covers", ()), int(event["index"]))
 
     def _grounds(self, id: int, event: Event, what: str) -> None:
         failed, approval = self._history.changes.get(id), event["approval"]
@@ -117,16 +133,17 @@ class AppealChecks:
             return
         is_wanted = self._has_had_no_proof(failed) or approval.get("pull")
         is_same = _work_of(approval) == _work_of(failed.approval) and is_wanted
-        self._require("returned", is_same and failed.state == "failed", f"{what}, as other work or unasked")
-        if failed.ending["type"] == "rejected":
+        is_out = (
+            failed.state == "failed" or failed.ending.get("for_check") or failed.ending["type"] == "recovered"
+        )
+        self._require("returned", is_same and is_out, f"{what}, as other work or unasked")
+        if failed.ending["type"] != "recovered":
             latest = max(self._approved_at.get(each, 0) for each in _work_of(approval))
             self._require("returned", latest < failed.ending["index"], f"{what} after a newer approval")
-        if not (event.get("overturns") or id in self._lapsed):
+        if failed.state == "failed" and not (event.get("overturns") or id in self._lapsed):
             # The author of an overturned parent may have approved it again, in place of the gate.
             needs = {*failed.approval.get("needs", ())}
-            parents = needs & self._returned_changes or [
-                *filter(self._is_approved_again, needs & self._overturned)
-            ]
+            parents = needs & self._returned_changes or [*filter(self._is_approved_again, needs)]
             if parents or not (self._history.trimmed or self._history.restores):
                 self._require("returned", parents, f"{what}, though nothing had cleared it or its parents")
 
@@ -134,7 +151,9 @@ class AppealChecks:
         change = self._history.changes.get(id)
         if not (change and change.approval and change.ending):
             return False
-        return bool(self._approved_at.get(change.approval["commit"], 0) > change.ending["index"])
+        needs = change.approval.get("needs") or change.ending.get("for_check")
+        is_brought = self._covered_at.get(change.approval["commit"], 0) > change.ending["index"]
+        return bool(is_brought and (id in self._overturned or needs))
 
     def _has_had_no_proof(self, failed: Change) -> bool:
         """Nor has one that failed for such a change. The verdict on a parent may have been trimmed."""

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from itertools import takewhile
 
-from tollgate.audit.appeals import PASSES, ROUNDING_SECONDS, overturned_by
+from tollgate.audit.appeals import AFTER_CHECK, PASSES, ROUNDING_SECONDS, overturned_by
 from tollgate.audit.ci_checks import is_of_ci
 from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
@@ -52,7 +52,9 @@ def check_short_rule(history: History, findings: Findings, verdict: Event, decid
     require(not (common and struck), "a control had failed the same test without it")
     # The record may begin after its approval.
     change = history.changes.get(verdict["change"])
-    has_returned = change and change.approval and change.approval.get("retry_of")
+    approval = (change and change.approval) or {}
+    is_return = approval.get("retry_of") and not approval["key"].startswith(AFTER_CHECK)
+    has_returned = is_return or approval.get("has_returned_before")
     require(not (has_returned or is_of_ci(deciding)), "it had to have the full proof first")
     ahead = history.candidates.get(suspect.parent or 0)
     is_awaited = ahead and ahead.passed_above - {suspect.change}

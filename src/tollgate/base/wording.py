@@ -25,6 +25,8 @@ FORCED_OFF = "the main on which it failed has been forced off the branch, so its
 JOBS_EDITED = "the jobs have been edited since it failed, so its tree is not built again"
 LIST_LOST = "a restore has lost the quarantine list with which it failed, so its tree is not built again"
 NOT_REBUILT = (FORCED_OFF, JOBS_EDITED, LIST_LOST)
+# This opens the note of a change that is out of the queue only for a pending check.
+MAY_RETURN = "it may return once the forge clears it: "
 
 
 def naming(branch: str, own_words: str) -> str:

@@ -244,7 +244,7 @@ async def _verdict(gate: Gate, change: dict[str, Any], deadline: float) -> dict[
             async with asyncio.timeout(None if deadline == math.inf else deadline - started):
                 while change["state"] == "queued" or _may_be_undone(change) or change.get("retried_as"):
                     if (
-                        change["state"] == "failed"
+                        change["state"] != "queued"
                         and (news := f"{change['id']} {change['retried_as']}") not in told
                     ):
                         told.add(news)
@@ -264,18 +264,22 @@ async def _verdict(gate: Gate, change: dict[str, Any], deadline: float) -> dict[
                         if change["state"] == "queued":
                             report(_news(gate, change))
                         elif _may_be_undone(change):
-                            report(f"Waiting for the proof of the failure of change {change['id']}")
+                            report(f"Waiting for {_awaited(change)} of change {change['id']}")
     return change
 
 
 def _may_be_undone(change: dict[str, Any]) -> bool:
-    return bool(change.get("awaits_proof") and change["may_return"])
+    return bool((change.get("awaits_proof") or change.get("left_for_check")) and change["may_return"])
+
+
+def _awaited(change: dict[str, Any]) -> str:
+    return "the return" if change.get("left_for_check") else "the proof of the failure"
 
 
 def _print_interim(gate: Gate, failed: dict[str, Any]) -> None:
     """With --json, standard output holds only the last word."""
     say(standing(failed), err=gate.as_json)
-    if not failed["retried_as"]:
+    if failed["awaits_proof"]:
         say(f"{_where_to_look(gate, failed)} Waiting for the full proof.", err=gate.as_json)
 
 

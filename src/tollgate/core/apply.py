@@ -230,7 +230,7 @@ def _approve(state: State, record: r.Approved) -> None:
     state.queue.insert(state.position(change), change.id)
     state.trend.add_approval(at, _queue_length(state))
     state.keys[change.key] = change.id
-    state.indexes.add_names(change)
+    state.indexes.open_work.add(change)
     state.indexes.count_member(change, 1)
     state.next_change = max(state.next_change, change.id + 1)
     _cover(state, change)
@@ -376,7 +376,10 @@ def _withdraw(state: State, record: r.Withdrawn) -> None:
     change = _end_change(state, record.change, "withdrawn", record.at)
     state.unsaved.add(change.id)
     change.note, change.withdrawn_by = record.note, record.by
-    apply_appeals.taken_back(state, change)
+    change.left_for_check = record.for_check
+    if change.is_taken_back:
+        apply_appeals.taken_back(state, change)
+    apply_appeals.open_for(state, change, None, None, record.at)
     state.waivers.pop(change.commit, None)
 
 
@@ -401,7 +404,7 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     del state.queue[state.position(change)]
     endings.mark_ended(state, change, ending, at)
     state.indexes.add_ended(change)
-    state.indexes.remove_names(change)
+    state.indexes.open_work.remove(change)
     state.indexes.count_member(change, -1)
     if ending == "withdrawn":
         left = state.passes_left_by(_on_sound_prefixes(state, change))

@@ -4,7 +4,8 @@ from collections import Counter
 from collections.abc import Hashable
 from typing import TypeVar
 
-from tollgate.core.appeals.model import Appeal, names_of
+from tollgate.core.appeals.model import Appeal
+from tollgate.core.appeals.work import OpenWork
 from tollgate.core.model import Build, Candidate, Change
 
 Key = TypeVar("Key", bound=Hashable)
@@ -35,8 +36,7 @@ class Indexes:
         # Some build of each of these changes has failed a test or gone silent. No other has a failure to
         # tally.
         self.with_failures: set[int | None] = set()
-        # A change that is queued or has an appeal is here under each of its names.
-        self.open_by_name: dict[str, set[int]] = {}
+        self.open_work = OpenWork()
         # A commit maps to the changes that cover it and have an appeal, oldest appeal first.
         self.appealed_holders: dict[str, list[int]] = {}
         # These changes have won their appeals.
@@ -52,18 +52,8 @@ class Indexes:
         if change.member:
             self.in_class[change.member.name] += step
 
-    def add_names(self, change: Change) -> None:
-        for name in names_of(change):
-            self.open_by_name.setdefault(name, set()).add(change.id)
-
-    def remove_names(self, change: Change) -> None:
-        for name in names_of(change):
-            self.open_by_name[name].discard(change.id)
-            if not self.open_by_name[name]:
-                del self.open_by_name[name]
-
     def add_appeal(self, change: Change, appeal: Appeal) -> None:
-        self.add_names(change)
+        self.open_work.add(change)
         for commit in change.covers:
             self.appealed_holders.setdefault(commit, []).append(change.id)
         if appeal.tree and change.confirmation == "pending":
@@ -77,7 +67,7 @@ class Indexes:
             self.pending_appeals.pop(change, None)
 
     def remove_appeal(self, change: Change) -> None:
-        self.remove_names(change)
+        self.open_work.remove(change)
         for commit in change.covers:
             self.appealed_holders[commit].remove(change.id)
             if not self.appealed_holders[commit]:

@@ -81,6 +81,8 @@ FIRST = -(10**9)
 
 # These bounds let whatever is stored fit in any record or row.
 MOST_KEYS = 1000
+# A change with so many paths may have more.
+MOST_PATHS = 100
 # Each fence lists the commits that were forced off main.
 MOST_FORCED_OFF = 300
 # A rewritten history loses every merge.
@@ -186,9 +188,15 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     pull: int | None = None
     # This time is by the forge's clock, since a later /cancel there withdraws the change.
     asked_at: float | None = None
-    # If the gate itself has queued it in place of a failed change, these are that change and its key.
+    # This names its work, and is empty if nothing does. Old approvals lack it. See `appeals.work`.
+    work: str | None = None
+    # A person has retried an earlier change of its commit.
+    is_retry: bool = False
+    # The gate itself has queued it in place of this change.
     retry_of: int | None = None
+    # If nobody asked for it anew, it rests on the request that had this key, and that queued this change.
     first_key: str = ""
+    first_change: int = 0
     # The gate has queued an earlier change of this commit in that way, and does so only once.
     has_returned_before: bool = False
     # It owes these passes for the failures of this commit's earlier approvals.
@@ -267,7 +275,12 @@ class Change(Approval, kw_only=True):
     # The gate has queued this change in its place, or else `no_return` says why it will not.
     retried_as: int | None = None
     no_return: str = ""
-    # It was withdrawn after it had failed, while it might have returned.
+    # This later approval took its place. If that has its commit too, its children follow that one.
+    replaced_by: int | None = None
+    is_in_replacement: bool = False
+    # It has left the queue only for a pending check, of its own pull request or of its parents'.
+    left_for_check: bool = False
+    # It was withdrawn after it had left the queue, while it might have returned.
     is_called_off: bool = False
     promoted_by: str = ""
     withdrawn_by: str = ""
@@ -279,8 +292,17 @@ class Change(Approval, kw_only=True):
 
     @property
     def is_taken_back(self) -> bool:
-        """Whether it was withdrawn, before its verdict or after."""
-        return self.state == "withdrawn" or self.is_called_off
+        """Whether it was withdrawn for good, before its verdict or after."""
+        is_final = not self.left_for_check or bool(self.no_return)
+        return self.is_called_off or (self.state == "withdrawn" and is_final)
+
+    @property
+    def is_queued(self) -> bool:
+        return self.state == "queued"
+
+    @property
+    def has_merged(self) -> bool:
+        return self.state == "merged"
 
     def owed_besides(self, tree: str | None) -> PassesOwed:
         """The passes that it owes for earlier approvals, and for its other trees.

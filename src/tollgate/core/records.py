@@ -183,6 +183,8 @@ class Withdrawn(Fact, frozen=True):
     change: int
     note: str
     by: str = ""
+    # Only a check of its pull request is pending, so it returns once the forge clears it.
+    for_check: bool = False
 
 
 class Arrived(Fact, frozen=True):
@@ -269,7 +271,7 @@ class Overturned(Fact, frozen=True):
 
 
 class CalledOff(Fact, frozen=True):
-    """The failed change must not return."""
+    """The change has left the queue, and must not return."""
 
     change: int
     note: str

@@ -8,15 +8,16 @@ import msgspec
 from tollgate.base.errors import Conflict
 from tollgate.base.wording import moment
 from tollgate.core import records as r
-from tollgate.core.appeals.returns import without_return
+from tollgate.core.appeals.returns import require_returnable, without_return
 from tollgate.core.explain.id_lists import listed, not_named
 from tollgate.core.landing import urgency
 from tollgate.core.ledger import Ledger, fatal_errors
-from tollgate.core.model import MOST_PAUSES, Approval, Change, Pause, Waiver
+from tollgate.core.model import MOST_PAUSES, REPLACED_BY_RETRY, Approval, Change, Pause, Waiver
 from tollgate.core.pausing.wording import pauses_by_id
 from tollgate.core.quarantine.model import QuarantinedTest
 from tollgate.core.quarantine.orders import addition
 from tollgate.core.state import State
+from tollgate.core.withdrawals import Withdrawals
 
 
 class LandingUnderWay(Conflict):
@@ -30,6 +31,7 @@ class SeveralPauses(Conflict):
 class Requests:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger, self._state = ledger, ledger.state
+        self.withdrawals = Withdrawals(ledger.state)
 
     def _write(self, record: r.Record) -> None:
         self._ledger.now = record.at
@@ -60,20 +62,46 @@ class Requests:
         return self._state.changes[approval.id]
 
     @fatal_errors
-    def withdraw(self, now: float, change: Change, note: str = "withdrawn on request", by: str = "") -> None:
+    def admit(self, now: float, approval: Approval, since: int, pinned_at: float) -> Change:
+        """The one way in for an approval, a retry and a return, after every wait for git and the forge."""
+        if approval.retry_of:
+            if not (ended := self._state.changes.get(approval.retry_of)):
+                raise Conflict(f"change {approval.retry_of} can no longer return")
+            require_returnable(self._state, ended)
+        needs = (*approval.needs, *self.withdrawals.beneath(approval, since))
+        change = self.approve(now, msgspec.structs.replace(approval, needs=needs), None, pinned_at)
+        if withdrawn := self.withdrawals.of(change.commit, since):
+            # It is pinned by now, so only an ending keeps the next leader from queuing it.
+            self.withdraw(now, change, f"its commit was withdrawn meanwhile, as change {withdrawn}")
+        return change
+
+    @fatal_errors
+    def withdraw(
+        self,
+        now: float,
+        change: Change,
+        note: str = "withdrawn on request",
+        by: str = "",
+        *,
+        for_check: bool = False,
+    ) -> None:
+        """With `for_check`, a queued change only leaves until the forge has cleared its pull request."""
+        state = self._state
         if change.is_taken_back:
             return
-        if self._state.may_return(change):
+        if state.may_return(change) and not for_check:
             self._write(r.CalledOff(now, change.id, note, by))
-            return
-        _require_queued(change)
-        landing = self._state.landing
-        if landing and change.id in landing.changes:
-            raise LandingUnderWay(
-                f"the verdict on change {change.id} is being pushed: it is too late, unless that push fails"
-            )
-        self._write(r.Withdrawn(now, change.id, note, by))
-        self._ledger.cancel_void()
+        else:
+            _require_queued(change)
+            if state.landing and change.id in state.landing.changes:
+                raise LandingUnderWay(
+                    f"the verdict on change {change.id} is being pushed: it is too late, unless that push"
+                    " fails"
+                )
+            self._write(r.Withdrawn(now, change.id, note, by, for_check and not change.no_return))
+            self._ledger.cancel_void()
+        if note != REPLACED_BY_RETRY:
+            self.withdrawals.note(change, by)
 
     @fatal_errors
     def decline_return(self, now: float, id: int, why: str) -> None:
@@ -108,8 +136,7 @@ class Requests:
             raise Conflict("this gate has no repo.jobs_file, so no change can edit its jobs")
         if change.state != "failed":
             _require_queued(change)
-        queued = (state.changes[id] for id in state.holders.get(change.commit, ()))
-        change = next((each for each in queued if each.commit == change.commit), change)
+        change = state.change_of(change.commit) or change
         if state.waivers.get(change.commit) == (waiver := Waiver(by, reason, state.job)):
             return
         if state.landing:
@@ -201,14 +228,19 @@ class Requests:
 
 
 def queued_as(state: State, commit: str) -> Change | None:
-    """The queued change of exactly this commit. Raises if it is inside another that may land."""
-    holders = [state.changes[id] for id in state.holders.get(commit, ())]
-    for change in holders:
-        if change.commit == commit:
-            return change
-    if bringing := not_doomed(state, holders):
+    """As `State.change_of`, but it raises if the commit is inside another change that may land."""
+    if change := state.change_of(commit):
+        return change
+    if bringing := not_doomed(state, map(state.changes.__getitem__, state.holders.get(commit, ()))):
         raise Conflict(f"commit {commit} is already inside queued change {bringing[0].id}")
     return None
+
+
+def later_bringer(state: State, ended: Change) -> Change | None:
+    """Another change that may still land the commit of one that can't."""
+    queued = not_doomed(state, map(state.changes.__getitem__, state.holders.get(ended.commit, ())))
+    others = map(state.changes.__getitem__, sorted(state.indexes.ended.get(ended.commit, ())))
+    return next(chain(queued, filter(state.may_return, others)), None)
 
 
 def is_doomed(state: State, change: Change) -> bool:

@@ -230,7 +230,7 @@ class State(Struct, kw_only=True, dict=True):
             if change.state != "queued":
                 indexes.add_ended(change)
             else:
-                indexes.add_names(change)
+                indexes.open_work.add(change)
                 indexes.count_member(change, 1)
         indexes.unbuilt.update(self.attempts.keys() - indexes.trees)
         for id, appeal in self.appeals.items():
@@ -286,9 +286,18 @@ class State(Struct, kw_only=True, dict=True):
     def may_bring(self, change: Change, commit: str) -> bool:
         return change.id in self.holders.get(commit, ())
 
+    def change_of(self, commit: str) -> Change | None:
+        """The queued change of exactly this commit."""
+        holders = map(self.changes.__getitem__, self.holders.get(commit, ()))
+        return next((each for each in holders if each.commit == commit), None)
+
     def may_return(self, change: Change) -> bool:
-        """Whether it has failed, and the gate might yet queue it again."""
+        """Whether it has left the queue, and the gate might yet queue it again."""
         return change.id in self.appeals and is_returnable(change)
+
+    def may_land(self, change: Change) -> bool:
+        """Whether its commit may still land without a new request, as this change or in its place."""
+        return change.is_queued or self.may_return(change)
 
     @property
     def health(self) -> Health:

@@ -83,7 +83,9 @@ class Bridge:
             service, terms, eligibility, ownership, webhooks, stacks, self._rewinds, settings
         )
         self._entry = Entry(forge, service, terms, eligibility, ownership, stacks, self._rewinds, copy_lfs)
-        self.returns = ReturnCheck(terms, eligibility, self._entry, ownership, webhooks, settings)
+        self.returns = ReturnCheck(
+            terms, eligibility, self._entry, ownership, webhooks, settings, asyncio.Semaphore(forge.at_once)
+        )
         messages = Messages(config.dashboard_url, settings, config.name_among_several)
         self._watched = Watched(terms)
         # A dry run would write over what the live gate shows.
@@ -97,6 +99,7 @@ class Bridge:
             requests,
             eligibility,
             self._entry,
+            self.returns,
             messages,
             self._silent,
             stacks.held,
@@ -168,15 +171,13 @@ class Bridge:
             self._watched.add(change.id, number)
             self._add(self._news, [number])
 
-    async def call_off_return(self, change: ChangeView) -> ChangeView | None:
-        """See `Reconciler.call_off_return`. The pull request is then told."""
-        if last := await self._reconciler.call_off_return(change):
-            self._add(self._news, filter(None, [change.pull]))
-        return last
-
     def follow(self, change: int, number: int) -> None:
         """Has the pull request told what has become of a change since its ending."""
         self._watched.note_news(change, number)
+
+    def look_at_head(self, commit: str) -> None:
+        """A pull request may have been told of a change that an admin queued."""
+        self._add(self._news, (number for number, head in self._forge.heads.items() if head == commit))
 
     async def vet(self, request: ApprovalRequest) -> tuple[Pull, tuple[int, ...]]:
         """Vets an approval by a token. It raises unless the commit's pull request may merge."""

@@ -7,7 +7,7 @@
 | It is pending.                          | Holds the landing. After `hold_seconds` it is withdrawn. |
 | It can't be read or judged.             | Waits for as long as that lasts, unless it is urgent.    |
 
-One that was withdrawn only for the forge's own checks returns by itself: its requests still stand.
+One that was withdrawn only for the forge's own checks returns by itself, through `ReturnCheck`.
 A new leader asks again before it pushes. It takes over only how long each hold has lasted.
 """
 
@@ -31,7 +31,7 @@ from tollgate.forge.ownership import Ownership
 from tollgate.forge.request_log import WebhookNotes
 from tollgate.forge.rewinds import Rewinds
 from tollgate.forge.stack_reader import StackReader
-from tollgate.forge.terms import MAY_RETURN, Approved, Terms
+from tollgate.forge.terms import Approved, Terms, heeds_objections
 from tollgate.runtime.tasks import both
 
 log = structlog.get_logger()
@@ -83,7 +83,11 @@ class Clearance:
 
     async def may_land(self, changes: Sequence[Approved]) -> bool:
         """If they may not, the gate has been told what to hold back until `recheck` lets it go."""
-        if not (tied := [change for change in changes if self._terms.number_of(change)]):
+        if not (
+            tied := [
+                change for change in changes if self._terms.number_of(change) or heeds_objections(change)
+            ]
+        ):
             return True
         is_urgent = all(change.urgent for change in changes)
         began, limit = time.monotonic(), ANSWER_SECONDS if is_urgent else self._answer_seconds
@@ -149,15 +153,15 @@ class Clearance:
             self._answer_seconds = max(self._answer_seconds, 2 * (time.monotonic() - began))
         self._hold(held, answer, may_pause=bool(self._outage))
         waited = duration(self._settings.hold_seconds)
-        overdue = {}
-        for id, why in answer.waiting.items():
-            if time.monotonic() - self._held_since[id] >= self._settings.hold_seconds:
-                note = f"after {waited} of waiting, {why}"
-                overdue[id] = MAY_RETURN + note if id in answer.may_return else note
+        overdue = {
+            id: f"after {waited} of waiting, {why}"
+            for id, why in answer.waiting.items()
+            if time.monotonic() - self._held_since[id] >= self._settings.hold_seconds
+        }
         for id, why in (answer.refused | overdue).items():
             # It may have ended meanwhile.
             with contextlib.suppress(Conflict):
-                await self._service.withdraw(id, why)
+                await self._service.withdraw(id, why, for_check=id in answer.may_return)
 
     def _hold(self, asked: Sequence[Approved], answer: _Answer, *, may_pause: bool) -> None:
         """Where only some can't be read, those ahead of them still land."""
@@ -189,12 +193,14 @@ class Clearance:
             numbers = {change.id: number for change in changes if (number := self._terms.number_of(change))}
             found = await read_each(self._eligibility.judge, [*dict.fromkeys(numbers.values())])
             for change in changes:
-                judged = found[numbers[change.id]]
                 try:
-                    if isinstance(judged, ForgeError):
+                    if not (judged := found.get(numbers.get(change.id, 0))):
+                        finding = Finding(await self._eligibility.objection_to_admins(change))
+                    elif isinstance(judged, ForgeError):
                         raise judged
-                    answer.outage = answer.outage or judged.ruling.unjudged
-                    finding = await self._weigh(change, judged, reads_main=reads_main)
+                    else:
+                        answer.outage = answer.outage or judged.ruling.unjudged
+                        finding = await self._weigh(change, judged, reads_main=reads_main)
                 except TollgateError as error:
                     answer.unread[change.id] = str(error)
                     continue
@@ -202,8 +208,7 @@ class Clearance:
                     answer.refused[change.id] = finding.refusal
                 elif finding.pending:
                     answer.waiting[change.id] = finding.pending
-                    # One that stands in for an overturned failure has no unspent request to renew.
-                    if finding.pull and finding.pending != ASK_AGAIN and not change.retry_of:
+                    if finding.pull and finding.pending != ASK_AGAIN:
                         answer.may_return.add(change.id)
         except TollgateError as error:
             answer.outage = str(error)

@@ -12,7 +12,7 @@ from tollgate.forge.messages import PLEASE_ASK, comments_by
 from tollgate.forge.outage_windows import ASK_AGAIN, MERGED_UNSEEN
 from tollgate.forge.ownership import Ownership
 from tollgate.forge.request_log import RequestLog
-from tollgate.forge.terms import Approved, Terms, came_back_from
+from tollgate.forge.terms import Approved, Terms
 from tollgate.forge.timeline import Stop, is_cancel, without_its_merge
 
 # The forge may date a push so much later than it moved the head.
@@ -101,6 +101,15 @@ class Eligibility:
             if _may_have_had(other, pull.head, each.at, pushes)
         ]
 
+    async def pulls_of(self, commit: str) -> list[int]:
+        """Those that have had it as their head. This does not ask the forge."""
+        return sorted((await self._ownership.of([commit]))[commit].heads)
+
+    async def objection_to_admins(self, change: Approved) -> str:
+        """The forge's rules don't bind an admin, but the gate queues nothing again that was called back."""
+        judged = await self.judge(await self.pulls_of(change.commit))
+        return next(filter(None, (self._terms.taking_back(each, change) for each in judged)), "")
+
     async def ruling_if_asked_for(self, number: int) -> Ruling | None:
         (judged,) = await self.judge([number])
         return judged.ruling if self._is_asked_for(judged) else None
@@ -116,10 +125,7 @@ class Eligibility:
 
     async def weigh(self, change: Approved, own: Judged, *, reads_main: bool) -> Finding:
         """`own` is the pull request that queued it. Main can't be read while a landing waits."""
-        terms, pull, earlier = self._terms, own.pull, came_back_from(change)
-        is_called_off = earlier and await self._requests.called_off([earlier])
-        if is_called_off:
-            return Finding(f"change {earlier}, in whose place it returned, was withdrawn on request")
+        terms, pull = self._terms, own.pull
         if not (departure := terms.departure(pull, change)):
             return await self._finding(change, own, terms.objection(own, change))
         await self._requests.note_departure(pull.number, change.id, departure)

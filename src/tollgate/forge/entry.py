@@ -1,5 +1,6 @@
 """What a pull request must meet to enter the queue, whether a person on the forge asks or a token does."""
 
+import asyncio
 import math
 import time
 from dataclasses import dataclass, field
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from tollgate.api.schemas import ChangeView
 from tollgate.base.config import ForgeSettings
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
-from tollgate.forge.eligibility import Eligibility
+from tollgate.forge.eligibility import LATE_DATE_SECONDS, Eligibility
 from tollgate.forge.interface import CopyLfs, Forge, Judged, Pull, ServiceForBridge
 from tollgate.forge.outage_windows import CHANGED_UNSEEN
 from tollgate.forge.ownership import Ownership
@@ -17,7 +18,7 @@ from tollgate.forge.request_log import WebhookNotes
 from tollgate.forge.rewinds import Rewinds
 from tollgate.forge.stack_reader import StackReader
 from tollgate.forge.stacks import Beneath
-from tollgate.forge.terms import Terms
+from tollgate.forge.terms import Approved, Terms
 
 
 @dataclass
@@ -98,20 +99,9 @@ class Entry:
         )
 
 
-def why_taken_back(terms: Terms, judged: Judged, failed: ChangeView) -> str:
-    """What a person did to the request that the change was queued on, as with a `/cancel`. Else empty."""
-    if not terms.is_in_play(judged.pull):
-        return terms.departure(judged.pull, failed)
-    if judged.pull.head != failed.commit:
-        return ""
-    as_if_returned = replace(failed, retry_of=failed.id, first_key=failed.key)
-    # A rule that is not met now, such as a failed check, may be met by the time that it would return.
-    return terms.objection(Judged(judged.pull, replace(judged.ruling, refusal="")), as_if_returned)
-
-
 @dataclass
 class ReturnCheck:
-    """Whether a failed change's pull request still stands behind it, so that the change may return."""
+    """Whether the request behind an ended change still stands, so that it may be queued with no new one."""
 
     _terms: Terms
     _eligibility: Eligibility
@@ -119,27 +109,67 @@ class ReturnCheck:
     _ownership: Ownership
     _webhooks: WebhookNotes
     _settings: ForgeSettings
+    _turns: asyncio.Semaphore
+    # These changes left for a check that is still pending. A reading of their pull request wakes them.
+    asleep: set[int] = field(default_factory=set)
     # By change: since when its return has waited for a check.
     _pending_since: dict[int, float] = field(default_factory=dict)
 
-    async def vet(self, failed: ChangeView) -> tuple[int, ...]:
-        """The queued changes that it is built on. Raises Conflict if it must not return, or Unavailable."""
-        await self._ownership.catch_up()
-        await self._webhooks.catch_up()
-        (judged,) = await self._eligibility.judge([failed.pull or 0])
-        terms, ruling = self._terms, judged.ruling
-        why = terms.departure(judged.pull, failed) or why_taken_back(terms, judged, failed)
-        # Once queued, it would hold up the queue while the gate asked.
-        if not why and await self._eligibility.has_changed_unseen(failed, judged):
-            why = CHANGED_UNSEEN
-        if ruling.unjudged and not why:
-            raise Unavailable(ruling.unjudged)
-        since = self._pending_since.pop(failed.id, time.monotonic())
-        if ruling.pending and not why and time.monotonic() - since < self._settings.hold_seconds:
-            self._pending_since[failed.id] = since
-            raise Unavailable(ruling.pending)
-        if why:
+    async def require_standing(self, ended: Approved) -> None:
+        """For a change that a retry takes along without naming it."""
+        if number := self._terms.number_of(ended):
+            async with self._turns:
+                await self._standing(ended, number)
+
+    async def vet(self, ended: ChangeView) -> tuple[list[int], float | None]:
+        """Returns the queued changes that it is built on, and the `asked_at` of its return.
+
+        Raises Conflict if it must not return, or Unavailable.
+        """
+        if not (ended.pull or await self._eligibility.pulls_of(ended.commit)):
+            return [], None
+        async with self._turns:
+            await self._ownership.catch_up()
+            await self._webhooks.catch_up()
+            if ended.pull:
+                return await self._vet_pull(ended, ended.pull), self._terms.asked_at(ended)
+            for judged in await self._eligibility.judge(await self._eligibility.pulls_of(ended.commit)):
+                if why := self._terms.taking_back(judged, ended) or self._push_since(ended, judged.pull):
+                    raise Conflict(why)
+        return [], self._terms.asked_at(ended)
+
+    async def _standing(self, ended: Approved, number: int) -> Judged:
+        (judged,) = await self._eligibility.judge([number])
+        if why := self._terms.departure(judged.pull, ended) or self._terms.taking_back(judged, ended):
             raise Conflict(why)
-        if (beneath := await self._entry.check(judged, terms.asked_at(failed))).obstacle:
-            raise Conflict(beneath.obstacle)
-        return beneath.needs
+        return judged
+
+    async def _vet_pull(self, ended: ChangeView, number: int) -> list[int]:
+        ruling = (judged := await self._standing(ended, number)).ruling
+        if why := self._push_since(ended, judged.pull):
+            raise Conflict(why)
+        # Once queued, it would hold up the queue while the gate asked.
+        if await self._eligibility.has_changed_unseen(ended, judged):
+            raise Conflict(CHANGED_UNSEEN)
+        if ruling.unjudged:
+            raise Unavailable(ruling.unjudged)
+        since = self._pending_since.pop(ended.id, time.monotonic())
+        beneath = await self._entry.check(judged, self._terms.asked_at(ended))
+        if not beneath.obstacle:
+            return [*beneath.needs]
+        if beneath.is_pending or beneath.obstacle == ruling.pending:
+            if ended.left_for_check:
+                self.asleep.add(ended.id)
+                raise Unavailable(beneath.obstacle)
+            if time.monotonic() - since < self._settings.hold_seconds:
+                self._pending_since[ended.id] = since
+                raise Unavailable(beneath.obstacle)
+        raise Conflict(beneath.obstacle)
+
+    def _push_since(self, ended: ChangeView, pull: Pull) -> str:
+        """A push takes the request back, even if the commit has become the head again."""
+        since = self._terms.clock.latest(ended.approved_at) + LATE_DATE_SECONDS
+        pushes = (each for each in pull.events if each.kind == "push" and each.at > since)
+        heads = (commit for each in pushes for commit in (each.commit, each.before))
+        other = next((each for each in heads if each not in ("", ended.commit)), "")
+        return other and f"{other[:10]} was pushed after the approval"

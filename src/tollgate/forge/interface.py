@@ -80,8 +80,6 @@ class Event(Struct, frozen=True, kw_only=True):
     # From earlier readings: why a request is void for good, and the change whose ending came after it.
     void: str = ""
     ended: int = 0
-    # The change that left the queue after it only for a pending check. It may then queue one more.
-    renewed_after: int = 0
 
 
 class Reset(NamedTuple):
@@ -205,6 +203,8 @@ class VettedApproval(NamedTuple):
     within: Set[str] | None = None
     # When it was asked for, by the forge's clock. A later objection on the pull request voids it.
     asked_at: float | None = None
+    # This was `State.index` when the request came, before any wait. It undoes no later withdrawal.
+    since: int | None = None
 
 
 class Ruling(Struct, frozen=True, kw_only=True):
@@ -216,6 +216,8 @@ class Ruling(Struct, frozen=True, kw_only=True):
     restricted: bool = False
     # The first rule that forbids the merge.
     refusal: str = ""
+    # That rule is its author's word that it is not ready.
+    is_draft: bool = False
     # The first that may yet be met by waiting, such as a check that is running.
     pending: str = ""
     # Why its landing alone must wait.
@@ -386,6 +388,10 @@ class ServiceForBridge(Protocol):
     def restored_at(self) -> float:
         """By the gate's clock, when it was last restored, or took over from another. Else 0."""
 
+    @property
+    def index(self) -> int:
+        """The present moment, for `VettedApproval.since`."""
+
     async def approve_pull_request(self, approval: VettedApproval, pull: Pull, /) -> ChangeView: ...
 
     def pulls_due(self) -> list[int]:
@@ -400,7 +406,7 @@ class ServiceForBridge(Protocol):
     def newly_advised(self) -> list[int]:
         """The changes for which a job that does not vote has ended, since the last call."""
 
-    async def withdraw(self, change: int, note: str, /) -> object: ...
+    async def withdraw(self, change: int, note: str, /, *, for_check: bool = False) -> object: ...
 
     async def change(self, change: int, /) -> ChangeView: ...
 

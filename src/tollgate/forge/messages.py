@@ -9,10 +9,10 @@ from urllib.parse import quote
 from tollgate.api.schemas import ChangeView, Story
 from tollgate.base.config import ForgeSettings
 from tollgate.base.gates import gate_flag
-from tollgate.base.wording import NOT_CONFIRMED, failure_cause, named_changes
+from tollgate.base.wording import MAY_RETURN, NOT_CONFIRMED, failure_cause, named_changes
 from tollgate.forge.interface import CommitStatus, Event, Pull
 from tollgate.forge.outage_windows import ASK_AGAIN
-from tollgate.forge.terms import MAY_RETURN, left_for_a_check
+from tollgate.forge.terms import left_for_a_check
 
 MOST_STATUS_CHARACTERS = 240
 MOST_TESTS = 19
@@ -257,7 +257,7 @@ class Messages:
                 f"**Likely to fail.** {subject} keeps its place, and its own build will decide.",
                 evidence,
             ]
-        elif left_for_a_check(change):
+        elif left_for_a_check(change) and not change.no_return:
             parts = [
                 f"**Withdrawn for now.** {subject} has left the queue, so that others can land.",
                 code_block(change.note.removeprefix(MAY_RETURN)),
@@ -270,10 +270,9 @@ class Messages:
             parts += [
                 evidence,
                 f"Push a fix if it needs one. {again}",
-                RETURNS_IF_CLEARED if change.may_return else "",
             ]
-            if change.reason == "parent" and any(map(left_for_a_check, story.causes)):
-                parts.append(RETURNS_WITH_ITS_BOTTOM)
+            if change.may_return:
+                parts.append(RETURNS_WITH_ITS_BOTTOM if change.left_for_check else RETURNS_IF_CLEARED)
         else:
             parts = [f"**Merged.** {subject} landed as {change.merged_as or change.commit}."]
             if change.waived_by:
@@ -334,6 +333,8 @@ def _in_brief(tests: list[str]) -> str:
 
 
 def _withdrawal(change: ChangeView) -> str:
+    if change.no_return:
+        return _no_return(change)
     return f"{change.note} by {change.withdrawn_by}" if change.withdrawn_by else change.note
 
 

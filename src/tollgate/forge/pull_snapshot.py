@@ -41,6 +41,14 @@ class PullSnapshot:
         standing = (each for each in self.signals if not (each.void or self._has_landed(each, self.latest)))
         return [each for each in standing if not self.queued_by(each)]
 
+    @property
+    def awaits_check(self) -> bool:
+        """Whether its change is out of the queue for a check, and returns once that has ended."""
+        change = self.latest
+        return bool(
+            change and change.left_for_check and change.may_return and change.pull == self.pull.number
+        )
+
     def queued_by(self, signal: Signal) -> ChangeView | None:
         key = self.terms.key(self.pull, signal.event)
         return next((each for each in self.own if each.key == key), None)

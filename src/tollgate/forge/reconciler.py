@@ -1,7 +1,6 @@
 """Makes the queue and one pull request agree. It reads, lets `PullSnapshot` and `Report` decide, and acts.
 
-A request's id is part of its approval's key, so no request queues twice. If its change left the queue only
-for a pending check, the request is renewed, and that change's id becomes part of the key too.
+A request's id is part of its approval's key, so no request queues twice.
 """
 
 import asyncio
@@ -14,7 +13,7 @@ from weakref import WeakValueDictionary
 from tollgate.api.schemas import ApprovalRequest, ChangeView
 from tollgate.base.errors import ClassFull, Conflict, NotFound, TollgateError, Unavailable
 from tollgate.forge.eligibility import Eligibility
-from tollgate.forge.entry import Entry, why_taken_back
+from tollgate.forge.entry import Entry, ReturnCheck
 from tollgate.forge.interface import (
     Commits,
     Deferred,
@@ -31,7 +30,7 @@ from tollgate.forge.pull_snapshot import PullSnapshot
 from tollgate.forge.report import CloseIssues, Comment, MarkMerged, Report, SetStatus, Write
 from tollgate.forge.request_log import RequestLog
 from tollgate.forge.stacks import Beneath
-from tollgate.forge.terms import Terms, Watched, came_back_from, key_after, left_for_a_check
+from tollgate.forge.terms import Terms, Watched, heeds_objections
 from tollgate.forge.timeline import is_command
 
 BEFORE_A_RESTORE = "it was approved before the gate was restored or replaced: comment /merge"
@@ -47,6 +46,7 @@ class Reconciler:
     _requests: RequestLog
     _eligibility: Eligibility
     _entry: Entry
+    _returns: ReturnCheck
     _messages: Messages
     _is_silent: bool
     _held: dict[int, int]
@@ -88,8 +88,9 @@ class Reconciler:
             settled = [await self._withdraw_if_refused(judged, each) for each in snapshot.to_weigh]
             await self._call_off_if_taken_back(judged, snapshot)
             async with self._queuing.setdefault(pull.head, asyncio.Lock()):
+                since = self._service.index
                 snapshot = await self._read(judged, watched, notes_ending=True)
-                beneath = await self._enqueue(snapshot)
+                beneath = await self._enqueue(snapshot, since)
             self._held.pop(number, None)
             if beneath.number:
                 self._held[number] = beneath.number
@@ -105,25 +106,10 @@ class Reconciler:
                 self._watched.latest.pop(number, None)
             return (
                 all(settled)
+                and not snapshot.awaits_check
                 and told
                 and bool(snapshot.carrier or not snapshot.obstacle or number in self._in_line)
             )
-
-    async def call_off_return(self, change: ChangeView) -> ChangeView | None:
-        """None unless that ended change might return. Else the last change in its place, or itself.
-
-        One that is being queued just now is refused before its landing.
-        """
-        fell_with_it = not self._terms.is_by_token(change) and left_for_a_check(
-            await self._first_cause(change)
-        )
-        if not (left_for_a_check(change) or fell_with_it):
-            return None
-        await self._requests.call_off_returns([change.id])
-        line = [await self._service.latest(change.commit) or change]
-        while change.id <= (earlier := line[-1].retry_of or came_back_from(line[-1])) < line[-1].id:
-            line.append(await self._service.change(earlier))
-        return line[0] if line[-1].id == change.id else change
 
     async def _read(self, judged: Judged, watched: list[int], *, notes_ending: bool = False) -> PullSnapshot:
         pull, ruling, service = judged.pull, judged.ruling, self._service
@@ -135,7 +121,7 @@ class Reconciler:
         latest = await service.latest(pull.head) if pull.head else None
         # The index of endings may lack the oldest.
         latest = latest or own.get(max((id for id in own if own[id].commit == pull.head), default=0))
-        if notes_ending and latest and latest.state in ("failed", "withdrawn") and pull.state == "open":
+        if notes_ending and latest and latest.state not in ("queued", "merged") and pull.state == "open":
             pull = await self._requests.note_ending(pull, latest, await self._first_cause(latest))
         return PullSnapshot(
             terms=self._terms,
@@ -169,31 +155,38 @@ class Reconciler:
     async def _withdraw_if_refused(self, judged: Judged, change: ChangeView) -> bool:
         """False if it is being pushed just now. A change that an admin queued is left alone."""
         if not (number := self._terms.number_of(change)):
-            return True
+            why = heeds_objections(change) and self._terms.taking_back(judged, change)
+            return not why or await self._withdraw(change, why)
         (own,) = [judged] if number == judged.pull.number else await self._eligibility.judge([number])
         if refusal := (await self._eligibility.weigh(change, own, reads_main=True)).refusal:
-            try:
-                await self._service.withdraw(change.id, refusal)
-            except Conflict:
+            if not await self._withdraw(change, refusal):
                 return False
             ended, pull = await self._service.change(change.id), own.pull
             if own is judged and (ended.commit, ended.note, pull.state) == (pull.head, refusal, "open"):
                 await self._requests.note_ending(pull, ended, ended, is_its_cause=True)
         return True
 
+    async def _withdraw(self, change: ChangeView, why: str) -> bool:
+        try:
+            await self._service.withdraw(change.id, why)
+        except Conflict:
+            return False
+        return True
+
     async def _call_off_if_taken_back(self, judged: Judged, snapshot: PullSnapshot) -> None:
         """The origin then knows of it, whatever becomes of the comment or of the store."""
-        changes = {each.id: each for each in (*snapshot.own, snapshot.latest) if each and each.may_return}
-        for failed in (each for each in changes.values() if each.pull == judged.pull.number):
-            if why := why_taken_back(self._terms, judged, failed):
+        changes = {each.id: each for each in (*snapshot.own, snapshot.latest) if each}
+        for each in (each for each in changes.values() if each.pull in (judged.pull.number, None)):
+            if each.may_return and (why := self._terms.taking_back(judged, each)):
                 # A newer approval may have ruled its return out meanwhile.
-                with contextlib.suppress(Conflict):
-                    await self._service.withdraw(failed.id, why)
+                await self._withdraw(each, why)
+            if not (each.may_return and judged.ruling.blocker):
+                self._returns.asleep.discard(each.id)
 
-    async def _enqueue(self, snapshot: PullSnapshot) -> Beneath:
+    async def _enqueue(self, snapshot: PullSnapshot, since: int) -> Beneath:
         pull, latest = snapshot.pull, snapshot.latest
         if not snapshot.new_requests:
-            return await self._renew_token_approval(snapshot)
+            return Beneath(obstacle=snapshot.ruling.blocker if snapshot.awaits_check else "")
         if latest and latest.state == "queued":
             if not await self._service.bringers([pull.head], None):
                 why = f"change {latest.id} must fail first, since one that it depends on did not land"
@@ -203,43 +196,14 @@ class Reconciler:
         asked_at = max(each.event.at for each in snapshot.signals if not each.void)
         if (beneath := await self._entry.check(Judged(pull, snapshot.ruling), asked_at)).obstacle:
             return beneath
-        if all(self._may_have_been_void(each.event, latest) for each in snapshot.signals if not each.void):
+        if all(self._may_have_been_void(each.event) for each in snapshot.signals if not each.void):
             return Beneath(obstacle=BEFORE_A_RESTORE)
         # A capped bot that asked first must not keep a person's request in its line.
         signal = max(snapshot.new_requests, key=lambda each: self._service.cap_for(each.event.by, pull))
         key, title = self._terms.key(pull, signal.event), f"{pull.title} (#{pull.number})"
         request = ApprovalRequest(commit=pull.head, key=key, author=pull.author, title=title, ref=pull.branch)
-        return await self._approve(request, signal.event.by, pull, beneath)
-
-    async def _renew_token_approval(self, snapshot: PullSnapshot) -> Beneath:
-        """A token's change that left the queue for a pending check has no request on the forge to renew."""
-        terms, pull, left = self._terms, snapshot.pull, snapshot.latest
-        judged = Judged(pull, snapshot.ruling)
-        if not (left and left.pull == pull.number and left_for_a_check(left) and terms.is_by_token(left)):
-            return Beneath()
-        if terms.departure(pull, left) or terms.objection(judged, left):
-            return Beneath()
-        if await self._requests.called_off([left.id]):
-            return Beneath()
-        if self._is_before_a_restore(left):
-            return Beneath(obstacle=BEFORE_A_RESTORE)
-        if (beneath := await self._entry.check(judged, terms.asked_at(left))).obstacle:
-            return beneath
-        request = ApprovalRequest(
-            commit=left.commit,
-            key=key_after("returned", left.id),
-            author=left.author,
-            title=left.title,
-            ref=left.ref,
-            after=left.after,
-        )
-        return await self._approve(request, left.approved_by, pull, beneath, terms.asked_at(left))
-
-    async def _approve(
-        self, request: ApprovalRequest, by: str, pull: Pull, beneath: Beneath, asked_at: float | None = None
-    ) -> Beneath:
-        asked_at = asked_at or self._forge.clock.earliest(time.time())
-        approval = VettedApproval(request, by, pull.number, beneath.needs, set(beneath.covers), asked_at)
+        now, within = self._forge.clock.earliest(time.time()), set(beneath.covers)
+        approval = VettedApproval(request, signal.event.by, pull.number, beneath.needs, within, now, since)
         try:
             change = await self._service.approve_pull_request(approval, pull)
         except Unavailable:
@@ -252,16 +216,10 @@ class Reconciler:
         self._watched.add(change.id, pull.number)
         return beneath
 
-    def _may_have_been_void(self, request: Event, latest: ChangeView | None) -> bool:
+    def _may_have_been_void(self, request: Event) -> bool:
         """Only the store knows that a review or a label did not count. A refused command has its answer."""
-        if request.renewed_after:
-            return not latest or self._is_before_a_restore(latest)
         since = int(self._terms.clock.earliest(self._service.restored_at))
         return not is_command(request) and request.at < since
-
-    def _is_before_a_restore(self, ended: ChangeView) -> bool:
-        """Only the store knows that its return was called off."""
-        return (ended.ended_at or 0) <= self._service.restored_at
 
     async def _report(self, snapshot: PullSnapshot) -> bool:
         """False if there is more to tell, once the forge has caught up or has quota to spare."""

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tollgate.api.schemas import ChangeView, Story
-from tollgate.base.wording import NOT_REBUILT
+from tollgate.base.wording import MAY_RETURN, NOT_REBUILT
 from tollgate.forge.interface import CommitStatus, Event
 from tollgate.forge.messages import (
     NOT_LANDED,
@@ -26,7 +26,7 @@ from tollgate.forge.messages import (
     voided_by,
 )
 from tollgate.forge.pull_snapshot import PullSnapshot
-from tollgate.forge.terms import left_for_a_check
+from tollgate.forge.terms import heeds_objections, left_for_a_check
 from tollgate.forge.timeline import Signal, is_cancel, is_command
 
 # An answer to an older `/merge` would only puzzle.
@@ -98,8 +98,8 @@ class Report:
             return None
         if snapshot.obstacle:
             return messages.not_queued(snapshot.obstacle, minor=False)
-        is_called_off = change and left_for_a_check(change) and snapshot.signals and snapshot.signals[-1].void
-        if change and not is_called_off:
+        # One that left for a check under format 7 has such a note for good, and needs a new request.
+        if change and not (change.note.startswith(MAY_RETURN) and not change.may_return and snapshot.signals):
             return self._overtaken(change) or messages.ending(self._stories[change.id])
         if snapshot.elsewhere:
             return None
@@ -155,12 +155,14 @@ class Report:
 
     def _tell_of_appeal(self, change: ChangeView) -> Iterator[Write]:
         is_stranded = is_barred_layer(change) and change == self._current and self._pull.state == "open"
+        if left_for_a_check(change) and not (change.no_return and change == self._current):
+            return
         if change.confirmation == "overturned" or change.retried_as:
             latest = self._snapshot.latest or change
             is_superseded = self._pull.state == "merged" or latest.state in ("queued", "merged")
             opening = appeal_marker(change, "cleared")
             text = self._messages.cleared(change, is_superseded=is_superseded)
-        elif change.called_off and not self._snapshot.elsewhere:
+        elif (change.called_off or left_for_a_check(change)) and not self._snapshot.elsewhere:
             opening, text = appeal_marker(change, "called off"), self._messages.called_off(change)
         elif (change.no_return in NOT_REBUILT or is_stranded) and not self._snapshot.elsewhere:
             opening, text = appeal_marker(change, "ended"), self._messages.stays_out(change)
@@ -243,7 +245,11 @@ class Report:
     def _decline_cancel(self) -> Iterator[Write]:
         """The forge has no say over what an admin queued."""
         change = self._snapshot.latest
-        if change and change.state == "queued" and not (change.pull or self._snapshot.elsewhere):
+        if (
+            change
+            and change.state == "queued"
+            and not (change.pull or heeds_objections(change) or self._snapshot.elsewhere)
+        ):
             since = int(self._clock.earliest(change.approved_at))
             cancel = next((each for each in self._pull.events if is_cancel(each) and each.at >= since), None)
             if cancel and not self._said(answer_marker(cancel)):

@@ -5,7 +5,7 @@ The timeline is not enough: comments are edited and deleted, rights change, and 
 
 import asyncio
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -16,7 +16,7 @@ from tollgate.forge.interface import Event, Forge, Hint, Judged, Pull, Reset
 from tollgate.forge.memory import Memory
 from tollgate.forge.messages import voided_by
 from tollgate.forge.ownership import FIRST_LOG_SECONDS, SAVE_SECONDS, Ownership
-from tollgate.forge.terms import Terms, left_for_a_check
+from tollgate.forge.terms import Terms
 from tollgate.forge.timeline import IN_REVIEW, Signal, is_cancel, is_command, may_ask, objects
 
 
@@ -24,7 +24,7 @@ class _Row(Struct, frozen=True, omit_defaults=True):
     # By event id: why it is void, and the change that ended after it.
     void: dict[str, str] = {}
     ended: dict[str, int] = {}
-    # In place of that, if the change only left the queue for a pending check.
+    # Up to format 7, this had the changes that left only for a pending check.
     renewed: dict[str, int] = {}
     last_reset: Reset | None = None
     cancelled_at: float = 0
@@ -42,8 +42,7 @@ class _Row(Struct, frozen=True, omit_defaults=True):
             replace(
                 each,
                 void=self.void.get(each.id, ""),
-                ended=self.ended.get(each.id, 0),
-                renewed_after=self.renewed.get(each.id, 0),
+                ended=self.ended.get(each.id) or self.renewed.get(each.id, 0),
             )
             for each in pull.events
         ]
@@ -78,10 +77,6 @@ class _Row(Struct, frozen=True, omit_defaults=True):
             if key not in last or _replaces(each, last[key]):
                 last[key] = replace(each, text="/cancel" if is_cancel(each) else "")
         return replace(self, objections=last)
-
-
-class _Return(Struct):
-    is_called_off: bool = False
 
 
 class _Ways(Struct):
@@ -135,20 +130,7 @@ class RequestLog:
         row = await self._update(
             judged.pull.number, lambda row: row.after_reading(judged, self._terms, account)
         )
-        return Judged(await self._marked(row, judged.pull), judged.ruling)
-
-    async def call_off_returns(self, changes: Iterable[int]) -> None:
-        """The requests from before these endings queue nothing more."""
-        await self._memory.keep("return", {str(id): _Return(is_called_off=True) for id in changes})
-
-    async def called_off(self, changes: Iterable[int]) -> set[int]:
-        rows = await self._memory.recall("return", map(str, changes), _Return)
-        return {int(id) for id, row in rows.items() if row.is_called_off}
-
-    async def _marked(self, row: _Row, pull: Pull) -> Pull:
-        called_off = await self.called_off(row.renewed.values())
-        ended = {request: change for request, change in row.renewed.items() if change in called_off}
-        return replace(row, ended=ended | row.ended).marking(pull)
+        return Judged(row.marking(judged.pull), judged.ruling)
 
     async def note_departure(self, number: int, change: int, note: str) -> None:
         """If the change is withdrawn for that, nothing is taken back from a twin."""
@@ -159,7 +141,6 @@ class RequestLog:
     ) -> Pull:
         """Voids the requests from before `cause` ended: the change itself, or the one that doomed it.
 
-        If `cause` only left for a pending check, they are renewed instead.
         Call it before the ending is told. The clocks agree only to a second or so. Within that, a request
         that is there already counts as the earlier, unless it came after the reading that caused the ending.
         """
@@ -172,14 +153,10 @@ class RequestLog:
             # A request for a later head is not about this commit.
             events = now.events if now.head == pull.head else pull.events
             earlier = {each.id: change.id for each in events if may_ask(each) and each.at <= ended_at}
-
-            def noted(row: _Row) -> _Row:
-                if left_for_a_check(cause):
-                    return replace(row, renewed=row.renewed | earlier, ending=change.id)
-                return replace(row, ended=earlier | row.ended, ending=change.id)
-
-            row = await self._update(pull.number, noted)
-        return await self._marked(row, pull)
+            row = await self._update(
+                pull.number, lambda row: replace(row, ended=earlier | row.ended, ending=change.id)
+            )
+        return row.marking(pull)
 
     async def _read(self, number: int) -> _Row:
         return await self._memory.one("pull", str(number), _Row)

@@ -14,9 +14,8 @@ from tollgate.forge.connection import ForgeClock
 from tollgate.forge.interface import Event, Judged, Pull
 from tollgate.forge.timeline import Timeline
 
-# Opens the note of a change that was withdrawn only because the forge had yet to clear it.
-MAY_RETURN = "it may return once the forge clears it: "
-_AFTER = "~after-"
+# Up to format 7, the key of a change that had returned after a check ended so.
+_AFTER_A_CHECK = re.compile(r"(.*?)(?:~after-([0-9]{1,18}))?", re.S)
 
 
 class Approved(Protocol):
@@ -31,21 +30,25 @@ class Approved(Protocol):
     urgent: bool
     retry_of: int | None
     first_key: str
+    first_change: int
+    left_for_check: bool
 
 
 def left_for_a_check(change: ChangeView) -> bool:
-    return change.state == "withdrawn" and change.note.startswith(MAY_RETURN)
+    """For a check of its own, and not with a change beneath it."""
+    return change.left_for_check and not change.reason
 
 
-def key_after(key: str, earlier: int) -> str:
-    """For the change that takes the place of an `earlier` one, if there is one."""
-    return f"{key}{_AFTER}{earlier}" if earlier else key
+def heeds_objections(change: Approved) -> bool:
+    """Whether it has returned in the place of an admin's approval of some pull request's head."""
+    return bool(change.retry_of and change.asked_at and not change.pull)
 
 
-def came_back_from(change: Approved) -> int:
-    """The change in whose place it has returned after a check. Else 0."""
-    match = re.search(rf"{_AFTER}([0-9]{{1,18}})$", change.key)
-    return int(match[1]) if match else 0
+def request_of(change: Approved) -> tuple[str, int]:
+    """The key of the request that the change rests on, and the first change which that request queued."""
+    match = _AFTER_A_CHECK.fullmatch(change.first_key or change.key)
+    assert match
+    return match[1], int(match[2] or change.first_change or change.retry_of or change.id)
 
 
 class Terms:
@@ -56,10 +59,7 @@ class Terms:
         return Timeline(pull, self._settings)
 
     def key(self, pull: Pull, request: Event) -> str:
-        return key_after(f"{self._forge}/{pull.number}/{request.id}", request.renewed_after)
-
-    def is_by_token(self, change: Approved) -> bool:
-        return not change.key.startswith(f"{self._forge}/")
+        return f"{self._forge}/{pull.number}/{request.id}"
 
     def number_of(self, change: Approved) -> int | None:
         """The pull request that the change was queued for. Format 1 has it only in the key."""
@@ -90,13 +90,10 @@ class Terms:
 
     def objection(self, judged: Judged, change: Approved) -> str:
         """Why a change that is still proposed must be withdrawn. What is only pending is no reason."""
-        pull, ruling, key = judged.pull, judged.ruling, change.first_key or change.key
-        if change.retry_of:
-            # It rests on the requests that its wrong failure had ended.
-            events = (
-                replace(each, ended=0) if each.ended == change.retry_of else each for each in pull.events
-            )
-            pull = replace(pull, events=tuple(events))
+        (key, first), ruling = request_of(change), judged.ruling
+        # The endings of the changes in whose place it stands have not spent their requests.
+        events = (replace(each, ended=0) if each.ended >= first else each for each in judged.pull.events)
+        pull = replace(judged.pull, events=tuple(events))
         timeline = self.timeline(pull)
         signals = timeline.signals(ruling.mergers)
         if any(not signal.void for signal in signals):
@@ -111,6 +108,22 @@ class Terms:
         return next(
             (each.void for each in reversed(signals) if not each.event.ended), "the approval was deleted"
         )
+
+    def taking_back(self, judged: Judged, change: Approved) -> str:
+        """What a person has done to the request that the change rests on, as with a `/cancel`. Else empty.
+
+        It is for one that is out of the queue, or that an admin queued. Other rules may be met by the time
+        that it would return, but not after a check: whatever would have withdrawn it then still does.
+        """
+        pull, ruling = judged.pull, judged.ruling
+        if not self.number_of(change):
+            return self.timeline(pull).reset_since(self.asked_at(change), ruling.mergers)
+        if departure := self.departure(pull, change):
+            # A push mostly brings a fix, and its approval will take the place of a failed change.
+            return departure if change.left_for_check or not self.is_in_play(pull) else ""
+        if not (change.left_for_check or ruling.is_draft):
+            ruling = replace(ruling, refusal="")
+        return self.objection(Judged(pull, ruling), change)
 
     def lacks_merger(self, judged: Judged) -> str:
         """For an approval by a token, which is nobody on the forge."""
@@ -149,6 +162,7 @@ class Watched:
 
     def note_news(self, change: int, number: int) -> None:
         self.add(change, number)
+        self.latest[number] = max(change, self.latest.get(number, 0))
         self._unread.setdefault(number, set()).add(change)
 
     def begin_reading(self, number: int) -> None:

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Sequence, Set
 import msgspec
 
 from tollgate.base.errors import Conflict, Overloaded, TollgateError, Unavailable, Undated
-from tollgate.coordinator.approvals.applicants import Applicant, Line, Moment
+from tollgate.coordinator.approvals.applicants import Applicant, Line, Renewal
 from tollgate.coordinator.approvals.class_caps import Batch, ClassCaps
 from tollgate.coordinator.approvals.signatures import SignatureRule
 from tollgate.coordinator.faults import NO_LONGER_LEADS
@@ -19,13 +19,14 @@ from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.appeals.returns import in_place_of, require_returnable, return_key
+from tollgate.core.appeals.returns import in_place_of, require_returnable, resting_on, return_key
+from tollgate.core.appeals.work import name_of_work
 from tollgate.core.classes.held_since import left_after
 from tollgate.core.classes.membership import never_held
 from tollgate.core.model import MOST_KEYS, Approval, Change, Membership
 from tollgate.core.pausing.pauses import MAIN_MAY_HAVE_MOVED
 from tollgate.core.pausing.wording import pause_in_words
-from tollgate.core.requests import Requests, needs_of, queued_as, require_after, same_approval
+from tollgate.core.requests import Requests, needs_of, not_doomed, queued_as, require_after, same_approval
 from tollgate.forge.interface import VettedApproval
 from tollgate.git.mirror.fetcher import SECONDS_A_COMMIT, Problems
 from tollgate.git.mirror.inspection import CommitSpan, Inspected
@@ -74,9 +75,12 @@ class Admission:
         self._unanswered: set[Applicant] = set()
         # Ids of failed pins are not used again in this term.
         self._next_id = 0
-        self._moment = Moment((), 0)
         # The last batch took this long until its pins were ready.
         self._inspection_seconds = 0.0
+
+    @property
+    def index(self) -> int:
+        return self._state.index
 
     async def submit(
         self,
@@ -85,14 +89,16 @@ class Admission:
         member: Membership | None = None,
         is_undated: bool = False,
         replaces: Change | None = None,
+        renews: Renewal | None = None,
     ) -> tuple[Change, bool]:
         """Returns the change, and whether it is new. That is no acknowledgement until it has been stored.
 
-        An approval that `replaces` a failed change is refused unless that change may return.
+        An approval that `replaces` an ended change is refused unless that change may return.
         """
         if len(self._unanswered) >= MOST_WAITING:
             raise Overloaded(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
-        applicant = Applicant(vetted, self._now(), is_undated, replaces)
+        since = self.index if vetted.since is None else vetted.since
+        applicant = Applicant(vetted, since, is_undated, replaces, renews)
         applicant.member = replaces.member and never_held(replaces.member) if replaces else member
         async with self.places.entering(applicant):
             self._unanswered.add(applicant)
@@ -103,12 +109,6 @@ class Admission:
                 self._unanswered.discard(applicant)
         await thin_out()
         return answer
-
-    def _now(self) -> Moment:
-        queue, next_change = self._state.queue, self._state.next_change
-        if (len(self._moment.queue), self._moment.next_change) != (len(queue), next_change):
-            self._moment = Moment(tuple(queue), next_change)
-        return self._moment
 
     async def run(self) -> None:
         try:
@@ -191,7 +191,7 @@ class Admission:
         new = [
             each
             for each in batch
-            if not (each.obstacle or each.vetted.pull or self._is_queued(each.request.commit))
+            if not (each.obstacle or each.vetted.pull or self._state.change_of(each.request.commit))
         ]
         commits = [each.request.commit for each in new]
         try:
@@ -296,7 +296,6 @@ class Admission:
         asked = [each.request.commit for each in unanswered]
         results = await self._assembler.coverage.inspect(asked, main, earlier)
         results = await self._refusing_undated(unanswered, results)
-        await self._note_withdrawals(unanswered)
         accepted: list[tuple[Applicant, Approval]] = []
         keys = set(repeats)
         commits, covered, members = set[str](), 0, Batch()
@@ -306,7 +305,7 @@ class Admission:
                 continue
             if isinstance(result, TollgateError):
                 applicant.refuse(result)
-            elif objection := _objection(applicant, result):
+            elif objection := self._objection(applicant, result):
                 applicant.refuse(objection)
             elif surveyed := next(filter(self._surveys.__contains__, result.covers), None):
                 # It must not overtake its parent, which would then be inside a queued change.
@@ -358,12 +357,21 @@ class Admission:
         self, batch: list[Applicant], results: Sequence[Inspected | TollgateError]
     ) -> list[Inspected | TollgateError]:
         """With a refusal for each request that would bring back a withdrawn commit, and may be older."""
+        state = self._state
         brought = [
-            [commit for commit in found.covers if commit not in self._state.holders]
+            [commit for commit in found.covers if not state.change_of(commit)]
             if (applicant.is_undated or applicant.request.held_since) and isinstance(found, Inspected)
             else []
             for applicant, found in zip(batch, results, strict=True)
         ]
+        # A holder that can only fail brings nothing.
+        holders = {commit: state.holders.get(commit, ()) for commit in set[str]().union(*brought)}
+        bringers = {
+            each.id
+            for each in not_doomed(state, map(state.changes.__getitem__, set[int]().union(*holders.values())))
+        }
+        coming = {commit for commit, ids in holders.items() if not bringers.isdisjoint(ids)}
+        brought = [[commit for commit in commits if commit not in coming] for commits in brought]
         withdrawals = await self._archive.withdrawals({commit for commits in brought for commit in commits})
         refused = list(results)
         for number, commits in enumerate(brought):
@@ -393,33 +401,22 @@ class Admission:
                 return Conflict(f"{why}: approve it anew if that commit is to land")
         return None
 
-    async def _note_withdrawals(self, batch: list[Applicant]) -> None:
-        """Returns with none missed: a change that has not been looked at is still queued."""
-        state, moments = self._state, {each.came for each in batch}
-        seen: dict[int, Change | None] = {}
-        while True:
-            queued = set(state.queue)
-            left = {
-                moment: {*moment.queue, *range(moment.next_change, state.next_change)} - queued
-                for moment in moments
-            }
-            if not (unseen := {id for ids in left.values() for id in ids if id not in seen}):
-                break
-            seen |= dict.fromkeys(unseen) | {c.id: c for c in await self._archive.changes(sorted(unseen))}
-        withdrawn = {
-            moment: {c.commit: c for c in map(seen.get, ids) if c and c.state == "withdrawn"}
-            for moment, ids in left.items()
-        }
-        for applicant in batch:
-            applicant.withdrawn = withdrawn[applicant.came]
+    def _objection(self, applicant: Applicant, found: Inspected) -> Conflict | None:
+        if id := self._engine.withdrawals.of(found.commit, applicant.since):
+            return Conflict(f"that commit was withdrawn, as change {id}, after this request was made")
+        within = applicant.vetted.within
+        if within is not None and (more := [commit for commit in found.covers if commit not in within]):
+            below = next((commit for commit in more if commit != found.commit), found.commit)
+            return Conflict(
+                f"it would bring back commit {below[:12]}, which was taken off main, or may have been:"
+                " rebase it, or approve it anew if that commit is to land"
+            )
+        return None
 
     def _approval(self, applicant: Applicant, found: Inspected) -> Approval:
         request = applicant.request
         id = max(self._next_id, self._state.next_change)
         self._next_id = id + 1
-        # One that has been approved anew is needed as that change.
-        gone = (commit for commit in found.covers if commit in applicant.withdrawn)
-        lost = [applicant.withdrawn[commit].id for commit in gone if not self._is_queued(commit)]
         unmet = [id for id in _named_by(applicant) if not _has_merged(applicant.named.get(id))]
         approval = Approval(
             id=id,
@@ -436,13 +433,16 @@ class Admission:
             asked_at=applicant.vetted.asked_at,
             covers=found.covers,
             paths=found.survey.paths or applicant.paths or (),
-            needs=(*unmet, *lost),
+            is_retry=bool(renews := applicant.renews),
             member=applicant.member,
         )
-        return in_place_of(applicant.replaces, approval) if applicant.replaces else approval
-
-    def _is_queued(self, commit: str) -> bool:
-        return any(self._state.changes[id].commit == commit for id in self._state.holders.get(commit, ()))
+        # Its pin must have these too.
+        lost = self._engine.withdrawals.beneath(approval, applicant.since)
+        approval = msgspec.structs.replace(approval, needs=(*unmet, *lost))
+        if applicant.replaces:
+            return in_place_of(applicant.replaces, approval)
+        approval.work = (renews and renews.change.work) or name_of_work(approval, self._mirror.repo.branch)
+        return resting_on(renews.change, approval) if renews and not renews.is_named else approval
 
     def _with_needs(self, approvals: list[Approval]) -> list[Approval]:
         """Settled before the pins are pushed, since a parent may end meanwhile. The pins hold them too."""
@@ -465,7 +465,7 @@ class Admission:
         # Before anything is awaited, or the withdrawal of a parent could be missed.
         approvals = self._with_needs([approval for _, approval in accepted])
         inherited = await self._archive.passes_owed([each.commit for each in approvals])
-        returned = await self._archive.by_keys([return_key(each) for each in approvals if each.pull])
+        returned = await self._archive.by_keys([return_key(each) for each in approvals])
         approvals = [
             each
             if each.retry_of
@@ -477,20 +477,20 @@ class Admission:
         await self._pins.add(approvals, other_keys, at := self._engine.now())
         for applicant, (change, key, _) in zip(repeats, other_keys, strict=True):
             # If it ended while the pins were pushed, the request starts again in the next batch.
-            if change.state == "queued":
+            if change.is_queued:
                 self._engine.request(Requests.repeat, change.commit, key, applicant.vetted.by)
                 applicant.accept(change, created=False)
-        merged = {change.id: change for change in queued if change.state == "merged"}
+        merged = {change.id: change for change in queued if change.has_merged}
         landed = set[str]().union(*(change.covers for change in merged.values()))
         for (applicant, _), approval in zip(accepted, approvals, strict=True):
-            if applicant.replaces and not self._state.may_return(applicant.replaces):
-                # It was withdrawn, or approved anew, while the pins were pushed.
-                applicant.refuse(Conflict(applicant.replaces.no_return))
-                continue
             unmet = tuple(id for id in approval.needs if id not in merged)
             covers = tuple(commit for commit in approval.covers if commit not in landed)
             current = msgspec.structs.replace(approval, covers=covers, needs=unmet)
-            change = self._engine.request(Requests.approve, current, None, at)
+            try:
+                change = self._engine.request(Requests.admit, current, applicant.since, at)
+            except Conflict as obstacle:
+                applicant.refuse(obstacle)
+                continue
             self.places.note_queued(change)
             applicant.accept(change, created=True)
 
@@ -500,20 +500,7 @@ def _named_by(applicant: Applicant) -> list[int]:
 
 
 def _has_merged(change: Change | None) -> bool:
-    return change is not None and change.state == "merged"
-
-
-def _objection(applicant: Applicant, found: Inspected) -> Conflict | None:
-    if change := applicant.withdrawn.get(found.commit):
-        return Conflict(f"that commit was withdrawn, as change {change.id}, after this request was made")
-    within = applicant.vetted.within
-    if within is not None and (more := [commit for commit in found.covers if commit not in within]):
-        below = next((commit for commit in more if commit != found.commit), found.commit)
-        return Conflict(
-            f"it would bring back commit {below[:12]}, which was taken off main, or may have been:"
-            " rebase it, or approve it anew if that commit is to land"
-        )
-    return None
+    return change is not None and change.has_merged
 
 
 def _pending(batch: list[Applicant]) -> list[Applicant]:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import TollgateError
@@ -18,29 +19,28 @@ HEAVY_COMMITS = 10_000
 LIGHT = 50
 
 
-@dataclass(eq=False, frozen=True)
-class Moment:
-    """The queue as it was when some requests came."""
+class Renewal(NamedTuple):
+    """What a retry approves again. Unless it names that change, it rests on that change's request."""
 
-    queue: tuple[int, ...]
-    next_change: int
+    change: Change
+    is_named: bool
 
 
 @dataclass(eq=False)
 class Applicant:
     vetted: VettedApproval
-    came: Moment
+    # See `VettedApproval.since`.
+    since: int
     # It may be older than any withdrawal.
     is_undated: bool
-    # The failed change in whose place the gate queues it.
+    # The ended change in whose place the gate queues it.
     replaces: Change | None
+    renews: Renewal | None = None
     member: Membership | None = None
     # The change, and whether this request made it.
     answer: asyncio.Future[tuple[Change, bool]] = field(default_factory=asyncio.Future)
     # The changes that its `after` and `needs` name, as far as they exist.
     named: dict[int, Change] = field(default_factory=dict)
-    # By commit: the changes that have been withdrawn since it came. It must not bring them back.
-    withdrawn: dict[str, Change] = field(default_factory=dict)
     # The change that its commit is already queued as, under another key.
     queued_as: Change | None = None
     # Why it can't be compared with the origin's main. A repeat of a known key is answered all the same.

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from tollgate.api.schemas import MOST_RETRIED, ApprovalRequest, ChangeView, Retried, RetryRequest
 from tollgate.base.errors import ClassFull, Conflict, NotFound, TollgateError, Unavailable
+from tollgate.coordinator.approvals.applicants import Renewal
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.explain.id_lists import listed
@@ -21,14 +22,9 @@ class Reapproval(NamedTuple):
     """An approval that may bring no more than the one that it renews. See `VettedApproval`."""
 
     request: ApprovalRequest
-    # The pull request that the commit's last change was held to.
-    pull: int | None
+    renews: Renewal
     needs: tuple[int, ...]
     within: frozenset[str]
-    # One that was not named rests on its old request, so a /cancel since then still counts.
-    asked_at: float | None
-    # This is the time of the earlier approval.
-    approved_at: float
     is_revert: bool
 
 
@@ -39,9 +35,8 @@ Objection = Callable[[Change], Awaitable[TollgateError | None]]
 
 async def latest_approval(change: Change, state: State, archive: Archive, history: HistoryQueries) -> Change:
     """Returns the latest change of the same commit."""
-    for id in state.holders.get(change.commit, ()):
-        if state.changes[id].commit == change.commit:
-            return state.changes[id]
+    if queued := state.change_of(change.commit):
+        return queued
     later = [id for id in (await history.attempts(change.commit)).ids if id > change.id]
     return [change, *await archive.changes(later[-1:])][-1]
 
@@ -54,6 +49,12 @@ def still_approved(change: Change, merged_in: Mapping[str, int], lost: Lost) -> 
     later = (c for c in change.covers if (id := merged_in.get(c, 0)) > change.id or id in needs)
     taken_off = (c for c in change.covers if lost.commits.get(c, 0) > change.id)
     return frozenset(change.covers).difference(later, change.landed_meanwhile, taken_off)
+
+
+def _if_replaced(child: Change) -> Conflict | None:
+    if not child.replaced_by or child.is_in_replacement:
+        return None
+    return Conflict(f"change {child.id} was not retried: {child.no_return}. Name it, if it is to land")
 
 
 def _is_revert(change: Change) -> bool:
@@ -91,7 +92,7 @@ class Retry:
             raise NotFound(f"there is no change {min(unknown)}")
         await self._history.require_changes_from(min(ids))
         for change in named:
-            if change.state == "queued":
+            if change.is_queued:
                 raise Conflict(f"change {change.id} has not ended: it is still queued")
             latest = await self._latest(change)
             if not self._is_ours(latest) and (merged := await self._merged_in(change)):
@@ -129,10 +130,10 @@ class Retry:
         wave: dict[str, Reapproval] = {}
         landed = await self._history.merged_in({c for change in self._chosen.values() for c in change.covers})
         lost = await self._forced_off(min(change.id for change in self._chosen.values()))
-        doomed = set[str]()
+        doomed, withdrawn = set[str](), await self._withdrawn_inside()
         for change in await self._parents_first():
             latest = await self._latest(change)
-            if latest.state == "queued" and not self._is_ours(latest) and not await self._is_met(latest):
+            if latest.is_queued and not self._is_ours(latest) and not await self._is_met(latest):
                 doomed.add(change.commit)
                 why = f"it is queued as change {latest.id}, which is bound to fail for its parent"
                 self._refusals.append(Conflict(f"change {change.id} was not retried: {why}"))
@@ -140,6 +141,14 @@ class Retry:
             if not doomed.isdisjoint(change.covers):
                 why = "it is built on a queued change that is bound to fail"
                 self._refusals.append(Conflict(f"change {change.id} was not retried: {why}"))
+                continue
+            if inside := [
+                id for each in withdrawn.keys() & change.covers if (id := withdrawn[each]) > change.id
+            ]:
+                why = f"it holds the commit of change {max(inside)}, which was withdrawn: name that one too"
+                self._refusals.append(
+                    Conflict(f"change {change.id} was not retried: {why}, if it is to land")
+                )
                 continue
             parents = await self._after(change)
             awaited = {*(parent.commit for parent in parents), *(change.covers if vetted else ())}
@@ -149,18 +158,24 @@ class Retry:
                 request = await self._approval(change, *parents)
                 within = still_approved(change, landed, lost)
                 needs = tuple({self._bringers[c] for c in change.covers[1:] if c in self._bringers})
-                asked_at = (
-                    None if change.id in self._request.changes else change.asked_at or change.approved_at
-                )
-                wave[change.commit] = Reapproval(
-                    request, change.pull, needs, within, asked_at, change.approved_at, _is_revert(change)
-                )
+                renews = Renewal(change, is_named=change.id in self._request.changes)
+                wave[change.commit] = Reapproval(request, renews, needs, within, _is_revert(change))
             except Conflict as error:
                 self._refusals.append(error)
         await self._send(wave, approve)
         if not self._made:
             raise self._refusals[0]
         return Retried(changes=list(self._made.values()), skipped=list(map(str, self._refusals)))
+
+    async def _withdrawn_inside(self) -> dict[str, int]:
+        """By commit, the withdrawn changes that the chosen ones would bring back without being asked to."""
+        inside = {commit for each in self._chosen.values() for commit in each.covers} - self._chosen.keys()
+        withdrawn = await self._changes([*(await self._archive.withdrawals(inside)).values()])
+        return {
+            each.commit: each.id
+            for each in withdrawn
+            if not (fell_with_parent(each) or await self._is_met(each))
+        }
 
     async def stranded_children(self, objection: Objection) -> tuple[list[int], list[str]]:
         """After `approve`: the queued changes that can only fail, but could land behind what it queued.
@@ -219,7 +234,7 @@ class Retry:
                         f"change {child.id} depends on change {parent.id}, which was withdrawn:"
                         " name that one too, if it is to land"
                     )
-                if parent.state == "queued":
+                if parent.is_queued:
                     raise Conflict(
                         f"change {child.id} depends on change {parent.id}, which is bound to fail for its own"
                         " parent: retry once it has ended"
@@ -242,18 +257,20 @@ class Retry:
             ids = sorted({id for id in children if id < first_made} - seen)
             for child in await self._changes(ids):
                 latest = await self._latest(child)
+                # Its latest approval may have other terms, such as an `after`.
+                last = child if self._is_ours(latest) else latest
                 orphaned = fell_with_parent(latest) and not await self._is_met(child)
                 fell_with_answer = child.note != REPLACED_BY_RETRY and not answered.isdisjoint(child.needs)
                 is_meant = not fell_with_answer and (orphaned or self._is_ours(latest))
                 if child.commit in self._chosen or not is_meant:
                     seen.add(child.id)
                 # One that has another failed parent would only fail again.
-                elif not await self._unmet_parents(child):
-                    if refusal := await objection(child):
+                elif not await self._unmet_parents(last):
+                    if refusal := _if_replaced(last) or await objection(last):
                         seen.add(child.id)
                         self._refusals.append(refusal)
                     else:
-                        self._choose(child, waiting)
+                        self._choose(last, waiting)
 
     def _choose(self, change: Change, waiting: list[Change]) -> None:
         if len(self._chosen) >= MOST_RETRIED:
@@ -275,7 +292,7 @@ class Retry:
 
     async def _merged_in(self, change: Change) -> int | None:
         """An earlier change does not count: main had lost the commit again, or this one would not exist."""
-        if change.state == "merged":
+        if change.has_merged:
             return change.id
         merged_in = (await self._history.attempts(change.commit)).merged_in
         return next((id for id in merged_in if id > change.id), None)

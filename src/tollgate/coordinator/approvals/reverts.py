@@ -46,11 +46,11 @@ class Reverts:
 
         After one has ended, only a request that `replaces` it makes another. Any other may be a late copy.
         """
-        if change.state != "merged":
-            remedy = "withdraw it instead" if change.state == "queued" else "there is nothing to revert"
+        if not change.has_merged:
+            remedy = "withdraw it instead" if self._state.may_land(change) else "there is nothing to revert"
             raise Conflict(f"change {change.id} is {change.state}, not merged: {remedy}")
         reverts = await self._reverts_of(change)
-        if queued := next((each for each in reverts if each.state == "queued"), None):
+        if queued := next((each for each in reverts if each.is_queued), None):
             return ApprovalRequest(commit=queued.commit, key=queued.key)
         main = self._assembler.require_main()
         if undoing := await self._in_force(reverts, main):
@@ -92,7 +92,7 @@ class Reverts:
         if not (below := set(change.covers[1:])):
             return []
         earlier = await self._archive.changes(range(max(1, change.id - NEIGHBOURS), change.id))
-        return [each.commit for each in earlier if each.state == "merged" and each.commit in below]
+        return [each.commit for each in earlier if each.has_merged and each.commit in below]
 
 
 def _key(change: Change, attempt: int) -> str:

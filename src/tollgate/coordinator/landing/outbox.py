@@ -282,7 +282,8 @@ class Outbox:
 
     async def _wait_for_origin(self, is_saved: Callable[[], bool]) -> bool:
         try:
-            await asyncio.wait_for(self._engine.stored(), ENDING_SECONDS)
+            async with asyncio.timeout(ENDING_SECONDS):
+                await self._engine.stored()
         except TimeoutError:
             raise Unavailable(self._engine.trouble or "the store does not answer") from None
         self._waiting += 1

@@ -7,7 +7,6 @@ request ─> GateService ─> Engine (gate, store) ─┬─> Assembler ─> Exe
 import asyncio
 import time
 from collections.abc import Sequence
-from dataclasses import replace
 from functools import partial
 from typing import assert_never
 
@@ -305,7 +304,6 @@ class Leader:
             bridge = self._make_bridge(
                 context, term, ServiceForForge(intake, commands, queries, tries, engine.state)
             )
-            commands = replace(commands, call_off_return=bridge.call_off_return)
         self._returns = Returns(
             engine, guard, views, archive, history, self._admission, self._lander.forced_off, bridge
         )

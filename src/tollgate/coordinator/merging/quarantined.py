@@ -17,13 +17,12 @@ from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Dispatch
 from tollgate.core.gate import Gate
-from tollgate.core.model import Build, Candidate
+from tollgate.core.model import MOST_PATHS, Build, Candidate
 from tollgate.core.quarantine.lists import still_holds
 from tollgate.core.quarantine.model import Listing, Withheld
 from tollgate.core.quarantine.own_files import Owners, OwnFiles
 from tollgate.git.merge.folders import Folders
 from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.mirror.surveyor import MOST_PATHS
 from tollgate.git.objects import Objects
 from tollgate.git.trees import SUBMODULE, Entry
 from tollgate.runtime.turns import Turns

@@ -18,6 +18,7 @@ from functools import partial
 from tollgate.api.schemas import Actions, ApprovalRequest, ChangeView, Retried, RetryRequest
 from tollgate.base.errors import ClassFull, Conflict, TollgateError
 from tollgate.coordinator.approvals.admission import Admission
+from tollgate.coordinator.approvals.applicants import Renewal
 from tollgate.coordinator.approvals.class_caps import ClassCaps
 from tollgate.coordinator.approvals.retry import Reapproval, Retry
 from tollgate.coordinator.approvals.reverts import Reverts
@@ -26,13 +27,15 @@ from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.late_requests import require_date
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.views import Views
-from tollgate.core.appeals.model import RETURN_KEY_PREFIX
+from tollgate.core.appeals.model import CHECK_KEY_PREFIX, RETURN_KEY_PREFIX
 from tollgate.core.classes.membership import Asker, classify, never_held
 from tollgate.core.model import REPLACED_BY_RETRY, REVERT_KEY_PREFIX, Membership
 from tollgate.forge.bridge import Bridge
 from tollgate.forge.interface import Pull, VettedApproval
 from tollgate.runtime.tasks import all_of
 from tollgate.runtime.tokens import Caller, Forbidden
+
+_OWN_KEYS = {REVERT_KEY_PREFIX: "reverts", RETURN_KEY_PREFIX: "retries", CHECK_KEY_PREFIX: "retries"}
 
 
 @dataclass
@@ -47,11 +50,23 @@ class Intake:
     def places(self) -> ClassCaps:
         return self._admission.places
 
+    @property
+    def index(self) -> int:
+        """The present moment, for `VettedApproval.since`."""
+        return self._admission.index
+
     async def admit(
-        self, vetted: VettedApproval, member: Membership | None, *, is_undated: bool = False
+        self,
+        vetted: VettedApproval,
+        member: Membership | None,
+        *,
+        is_undated: bool = False,
+        renews: Renewal | None = None,
     ) -> tuple[ChangeView, bool]:
         async with self._guard.changing():
-            change, created = await self._admission.submit(vetted, member=member, is_undated=is_undated)
+            change, created = await self._admission.submit(
+                vetted, member=member, is_undated=is_undated, renews=renews
+            )
             await self._guard.until_saved(change)
             return self._views.change(change), created
 
@@ -97,13 +112,20 @@ class Approvals:
         is_undated: bool = False,
     ) -> tuple[ChangeView, bool]:
         """Returns the change, and whether this request made it."""
-        for prefix, use in ((REVERT_KEY_PREFIX, "reverts"), (RETURN_KEY_PREFIX, "retries")):
+        approval = VettedApproval(request, by.name, pull, since=self._intake.index)
+        for prefix, use in _OWN_KEYS.items():
             if request.key.startswith(prefix) and not await self._queries.by_key(request.key):
                 raise TollgateError(f"keys that begin with `{prefix}` are for the gate's own {use}")
-        return await self._vet_and_admit(VettedApproval(request, by.name, pull), by, is_undated=is_undated)
+        return await self._vet_and_admit(approval, by, is_undated=is_undated)
 
     async def _vet_and_admit(
-        self, approval: VettedApproval, by: Caller, *, is_revert: bool = False, is_undated: bool = False
+        self,
+        approval: VettedApproval,
+        by: Caller,
+        *,
+        is_revert: bool = False,
+        is_undated: bool = False,
+        renews: Renewal | None = None,
     ) -> tuple[ChangeView, bool]:
         """`approval` has yet to meet the forge's rules. A revert never waits for a place in its class."""
         request, bridge, pull = approval.request, self._bridge, None
@@ -117,7 +139,7 @@ class Approvals:
         member = self._intake.classify(by.name, pull, by.known_as | by.groups)
         if member and is_revert:
             member = never_held(member)
-        change, created = await self._intake.admit(approval, member, is_undated=is_undated)
+        change, created = await self._intake.admit(approval, member, is_undated=is_undated, renews=renews)
         if bridge and created:
             bridge.adopt(change)
         return change, created
@@ -138,13 +160,19 @@ class Approvals:
         return approval, None
 
     async def retry(self, request: RetryRequest, by: Caller) -> Retried:
+        since = self._intake.index
+
         async def renew(each: Reapproval) -> tuple[ChangeView, bool]:
+            earlier, is_named = each.renews
             if self._bridge and not await self._queries.by_key(each.request.key):
-                await self._bridge.require_not_taken_off(each.within, each.approved_at)
+                await self._bridge.require_not_taken_off(each.within, earlier.approved_at)
+                if not is_named:
+                    await self._bridge.returns.require_standing(earlier)
+            asked_at = None if is_named else earlier.asked_at or earlier.approved_at
             approval = VettedApproval(
-                each.request, by.name, each.pull, each.needs, each.within, each.asked_at
+                each.request, by.name, earlier.pull, each.needs, each.within, asked_at, since
             )
-            return await self._vet_and_admit(approval, by, is_revert=each.is_revert)
+            return await self._vet_and_admit(approval, by, is_revert=each.is_revert, renews=each.renews)
 
         async def carry_out(retry: Retry) -> Retried | ClassFull:
             await retry.choose(objection)
@@ -200,7 +228,10 @@ class Approvals:
     async def revert(self, id: int, by: Caller, replaces: int | None = None) -> tuple[ChangeView, bool]:
         if self._bridge and by.right != "admin":
             raise Forbidden("a revert skips the forge's review, so it needs an admin: or open a pull request")
+        since = self._intake.index
         async with self._reverts.lock:
             async with self._guard.changing():
                 request = await self._reverts.prepare(await self._guard.settled_change(id), by.name, replaces)
-            return await self._vet_and_admit(VettedApproval(request, by.name), by, is_revert=True)
+            return await self._vet_and_admit(
+                VettedApproval(request, by.name, since=since), by, is_revert=True
+            )

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tollgate.api.client import BEHIND_A_PUSH
 from tollgate.api.schemas import Actions, ChangeView, Status
-from tollgate.base.errors import Conflict, NotFound, Unavailable
+from tollgate.base.errors import Conflict, Gone, NotFound, Unavailable
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.landing.branch_state import UNCOMPARED
 from tollgate.coordinator.landing.held_orders import HeldPause, HeldWithdrawal
@@ -22,11 +22,18 @@ from tollgate.coordinator.service.late_requests import require_date
 from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.appeals.returns import in_its_place
 from tollgate.core.landing.urgency import was_named
-from tollgate.core.model import REPLACED_BY_RETRY, Change, approvers_of, caseless, owners_on_record
-from tollgate.core.requests import LandingUnderWay, Requests, SeveralPauses
+from tollgate.core.model import (
+    MOST_PATHS,
+    REPLACED_BY_RETRY,
+    Change,
+    approvers_of,
+    caseless,
+    owners_on_record,
+)
+from tollgate.core.requests import LandingUnderWay, Requests, SeveralPauses, later_bringer
 from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.mirror.surveyor import MOST_PATHS
 from tollgate.pool.executor import Executor
 from tollgate.runtime.tokens import Caller, Forbidden
 
@@ -79,22 +86,21 @@ class Commands:
     _pool: Executor
     _owners: Owners
     _until_all_know_drains: Callable[[], Awaitable[None]]
-    # This asks the forge. The forge's own withdrawals go through a `Commands` without it.
-    call_off_return: Callable[[ChangeView], Awaitable[ChangeView | None]] | None = None
 
     async def actions(self, id: int, by: Caller) -> Actions:
         async with self._guard.confirmed():
             change = await self._guard.saved_change(id)
             if by.right == "viewer" or await self._owners.objection(by, change):
                 return Actions([])
-            if (state := self._views.change(change).state) == "queued":
+            state = self._engine.state
+            if change.is_queued or change.id in state.unsaved:
                 offered = Actions(["withdraw", "promote"] if by.right == "admin" else ["withdraw"])
-            elif state == "failed" and self._engine.state.may_return(change):
+            elif state.may_land(change):
                 offered = Actions(["retry", "withdraw"])
             else:
-                offered = Actions([] if state == "merged" else ["retry"])
-            may_waive = by.right == "admin" and change.commit not in self._engine.state.waivers
-            if may_waive and state in ("queued", "failed") and self._edits_jobs(change):
+                offered = Actions([] if change.has_merged else ["retry"])
+            may_waive = by.right == "admin" and change.commit not in state.waivers
+            if may_waive and (change.is_queued or change.reason) and self._edits_jobs(change):
                 offered.actions.append("waive")
             return offered
 
@@ -105,29 +111,55 @@ class Commands:
         return bool(path) and (path in change.paths or any(each.replaces for each in candidates))
 
     async def withdraw(
-        self, id: int, note: str = "withdrawn on request", by: Caller = THE_GATE
+        self, id: int, note: str = "withdrawn on request", by: Caller = THE_GATE, *, for_check: bool = False
     ) -> ChangeView:
-        async with self._guard.changing(await self._withdrawal_to_hold(id, note, by)):
+        """It reaches each change that the gate has queued in that one's place, but no later request's."""
+        state, order = self._engine.state, None if for_check else await self._withdrawal_to_hold(id, note, by)
+        async with self._guard.changing(order):
             change = await self._guard.find_change(id)
             if refusal := await self._owners.objection(by, change):
                 raise refusal
-            if change.note == REPLACED_BY_RETRY != note:
-                raise Conflict(f"a retry has replaced change {id}: withdraw any later change of its commit")
-            if change.state in ("merged", "failed"):
-                await self._guard.settled_change(id)
-            # If it has not returned by now, nothing is awaited before it is called off.
-            meant = await self._guard.settled_change(change.retried_as) if change.retried_as else change
-            may_return = self._engine.state.may_return(meant)
-            if (meant.upheld_by or meant.reason == "parent") and not (may_return or meant.is_taken_back):
-                await self._require_saved_as_final(meant.id)
-            if meant.reason == "parent" and not may_return and await self._stop_return(meant, note, by):
-                return self._called_off(change)
-            await self._between_landings(
-                lambda: self._engine.request(Requests.withdraw, meant, note, by.name)
+            meant = await self._last_in_place_of(change, self._settled)
+            if meant.note == REPLACED_BY_RETRY != note:
+                raise Conflict(
+                    f"a retry has replaced change {meant.id}: withdraw any later change of its commit"
+                )
+            if not state.may_land(meant):
+                await self._require_that_it_stays_out(meant)
+
+            def record() -> None:
+                nonlocal meant
+                meant = in_its_place(state, meant)
+                self._engine.request(Requests.withdraw, meant, note, by.name, for_check=for_check)
+
+            await self._between_landings(record)
+            if meant.is_taken_back:
+                await self._telling_of_a_push(self._pins.outbox.require_withdrawal(meant.id))
+            view = self._views.change(change)
+            if change.left_for_check and meant.is_taken_back:
+                verdict = f"Change {change.id} has left the queue, and will not return by itself"
+                return replace(view, called_off=True, verdict=verdict)
+            return view
+
+    async def _last_in_place_of(self, change: Change, read: Callable[[int], Awaitable[Change]]) -> Change:
+        while (change := await read(change.id)).retried_as:
+            change = await self._guard.find_change(change.retried_as)
+        return change
+
+    async def _settled(self, id: int) -> Change:
+        """Only the answer to its withdrawal may tell of an ending that the origin lacks."""
+        change = await self._guard.find_change(id)
+        return await self._guard.settled_change(id) if change.reason or change.has_merged else change
+
+    async def _require_that_it_stays_out(self, ended: Change) -> None:
+        """For one that can't land. Whoever withdraws it must not be led to think that its commit is out."""
+        if (ended.upheld_by or ended.reason == "parent") and not ended.is_taken_back:
+            await self._require_saved_as_final(ended.id)
+        if not ended.has_merged and (later := later_bringer(self._engine.state, ended)):
+            raise Conflict(
+                f"change {ended.id} has already ended: it is {ended.state}, but its commit may still land in"
+                f" change {later.id}. Withdraw that one, if it must not"
             )
-            might_have_returned = await self._stop_return(meant, note, by)
-            await self._telling_of_a_push(self._pins.outbox.require_withdrawal(meant.id))
-            return self._called_off(change) if might_have_returned else self._views.change(change)
 
     async def _require_saved_as_final(self, id: int) -> None:
         """A restore would find it pending, and it could return after its author was told otherwise."""
@@ -137,31 +169,17 @@ class Commands:
         if id in self._pins.outbox.due:
             raise Unavailable(f"the origin has yet to take the confirmation of change {id}: try again")
 
-    def _called_off(self, change: Change) -> ChangeView:
-        """Its stored ending still says that it may return."""
-        verdict = f"Change {change.id} has left the queue, and will not return by itself"
-        return replace(self._views.change(change), called_off=True, verdict=verdict)
-
-    async def _stop_return(self, ended: Change, note: str, by: Caller) -> bool:
-        """Whether its pull request might have returned after a check. Neither it nor that return can land."""
-        if by is THE_GATE or not (self.call_off_return and ended.pull):
-            return False
-        last = await self.call_off_return(self._views.change(ended))
-        is_over = last and last.state == "failed" and last.reason != "parent" and not last.may_return
-        if last and last.id != ended.id and not is_over:
-            await self.withdraw(last.id, note, by)
-        return last is not None
-
     async def _withdrawal_to_hold(self, id: int, note: str, by: Caller) -> HeldWithdrawal | None:
-        change = self._engine.state.changes.get(id)
-        if self._takeover.may_answer or (change and change.state != "queued"):
+        if self._takeover.may_answer:
             return None
-        if not change:
-            known_as = None if by.right == "admin" else by.known_as
-            return HeldWithdrawal(id, "", note, by.name, known_as)
+        try:
+            change = await self._guard.find_change(id)
+        except (NotFound, Gone):
+            return HeldWithdrawal(id, "", note, by.name, None if by.right == "admin" else by.known_as)
         with contextlib.suppress(Unavailable):
             if not await self._owners.objection(by, change):
-                return HeldWithdrawal(id, change.commit, note, by.name)
+                meant = await self._last_in_place_of(change, self._guard.find_change)
+                return HeldWithdrawal(meant.id, meant.commit, note, by.name)
         return None
 
     async def promote(self, id: int, *, urgent: bool, by: Caller = THE_GATE) -> ChangeView:
@@ -185,7 +203,7 @@ class Commands:
 
     def _promote(self, change: Change, urgent: bool, by: Caller) -> None:
         state = self._engine.state
-        if change.state == "queued":
+        if change.is_queued:
             moved = {each.id for each in state.with_parents(change)}
             ahead = (
                 state.changes[id] for id in state.queue[: state.queue.index(change.id)] if id not in moved

@@ -42,6 +42,10 @@ class ServiceForForge:
     def restored_at(self) -> float:
         return self._state.restored_at
 
+    @property
+    def index(self) -> int:
+        return self._state.index
+
     def newly_advised(self) -> list[int]:
         ended = self._state.side_builds.ended
         new, self._told = [ended[id] for id in ended.keys() - self._told], {*ended}

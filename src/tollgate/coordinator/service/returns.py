@@ -1,4 +1,4 @@
-"""Queues a failed change again once it has won its appeal, unless it may no longer be wanted."""
+"""Queues a change again once it has won its appeal, or its check has ended, if it is still wanted."""
 
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
@@ -18,20 +18,25 @@ from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core import records as r
+from tollgate.core.appeals.apply_appeals import may_be_followed
+from tollgate.core.appeals.model import successor
 from tollgate.core.appeals.pending import lately_upheld
-from tollgate.core.appeals.returns import NO_PULL_REQUEST, ONLY_ONCE, require_returnable, return_key
+from tollgate.core.appeals.returns import NO_PULL_REQUEST, ONLY_ONCE, key_in_place_of, require_returnable
 from tollgate.core.model import Change
 from tollgate.core.requests import Requests
 from tollgate.forge.bridge import Bridge
 from tollgate.forge.interface import VettedApproval
 from tollgate.git.mirror.lost import Lost
 from tollgate.runtime.idleness import rest
+from tollgate.runtime.tasks import Background, race
 
 log = structlog.get_logger()
 
 LOOK_SECONDS = 0.5
 # While the forge or the origin is away, or a check is pending, each try waits longer than the last.
 FIRST_RETRY_SECONDS, LONGEST_RETRY_SECONDS = 1.0, 60.0
+# So many are on their way at once, and share their pushes.
+MOST_AT_ONCE = 1000
 
 
 @dataclass
@@ -46,7 +51,9 @@ class Returns:
     _bridge: Bridge | None
     # Each change maps to when it is tried next, and to how long the wait before that is.
     _put_off: dict[int, tuple[float, float]] = field(default_factory=dict)
-    # It has each change that waits for its parents, with its pull request and what that was last told.
+    _aside: Background = field(default_factory=Background)
+    _on_their_way: set[int] = field(default_factory=set)
+    # It has each change that waits for a parent or a check, its pull request, and what that was last told.
     _layers: set[tuple[int, int, str | None, str]] = field(default_factory=set)
 
     def observe(self, records: Sequence[r.Record]) -> None:
@@ -65,13 +72,15 @@ class Returns:
             if each.confirmation == "overturned"
             or each.retried_as
             or each.no_return in NOT_REBUILT
-            or (each.reason == "parent" and each.no_return)
+            or ((each.reason == "parent" or each.left_for_check) and each.no_return)
         )
 
     def _tell_authors(self, changes: Iterable[Change]) -> None:
         for change in changes:
             if self._bridge and change.pull:
                 self._bridge.follow(change.id, change.pull)
+            elif self._bridge:
+                self._bridge.look_at_head(change.commit)
 
     def _tell_layers(self, bridge: Bridge) -> None:
         """Tells the changes that failed for a parent. No record names them when that parent has news."""
@@ -82,19 +91,31 @@ class Returns:
             bridge.follow(id, pull)
         self._layers = {*layers}
 
-    async def run(self) -> NoReturn:
-        state = self._engine.state
+    async def run(self) -> None:
+        await race(self._look(), self._aside.run())
+
+    async def _look(self) -> NoReturn:
         while True:
             await rest(LOOK_SECONDS)
             if self._bridge:
                 self._tell_layers(self._bridge)
-            won = state.indexes.won_appeals
-            self._put_off = {id: times for id, times in self._put_off.items() if id in won}
-            for id in sorted(won):
-                due, last_wait = self._put_off.get(id, (0, 0))
-                if id in won and due <= time.monotonic() and not await self._try_to_return(state.changes[id]):
-                    wait = min(2 * last_wait or FIRST_RETRY_SECONDS, LONGEST_RETRY_SECONDS)
-                    self._put_off[id] = time.monotonic() + wait, wait
+            for change in self._due()[: MOST_AT_ONCE - len(self._on_their_way)]:
+                self._on_their_way.add(change.id)
+                self._aside.start(self._serve(change))
+
+    def _due(self) -> list[Change]:
+        state, now = self._engine.state, time.monotonic()
+        won = state.indexes.won_appeals
+        self._put_off = {id: times for id, times in self._put_off.items() if id in won}
+        ready = won - self._on_their_way - (self._bridge.returns.asleep if self._bridge else set())
+        return [state.changes[id] for id in sorted(ready) if self._put_off.get(id, (0, 0))[0] <= now]
+
+    async def _serve(self, change: Change) -> None:
+        if not await self._try_to_return(change):
+            last_wait = self._put_off.get(change.id, (0, 0))[1]
+            wait = min(2 * last_wait or FIRST_RETRY_SECONDS, LONGEST_RETRY_SECONDS)
+            self._put_off[change.id] = time.monotonic() + wait, wait
+        self._on_their_way.remove(change.id)
 
     async def _try_to_return(self, failed: Change) -> bool:
         """Queues the change, or records why it stays out. Returns False if that must be tried again."""
@@ -120,18 +141,17 @@ class Returns:
 
     async def _queue(self, failed: Change) -> None:
         require_returnable(state := self._engine.state, failed)
-        parents = dict(state.appeals[failed.id].parents)
+        since, followed = state.index, dict(state.appeals[failed.id].parents)
         if failed.pull and not self._bridge:
             raise Conflict(NO_PULL_REQUEST)
-        if await self._archive.by_keys([key := return_key(failed)]):
+        if await self._archive.by_keys([key := key_in_place_of(failed)]):
             raise Conflict(ONLY_ONCE)
-        needs = [*filter(None, parents.values())]
-        for parent in await self._archive.changes(needs):
-            if parent.state in ("failed", "withdrawn"):
-                raise Conflict(f"it depends on change {parent.id}, which has ended as {parent.state}")
-        # Without a pull request, it returns only from a verdict that was still pending.
-        bridge = self._bridge if failed.pull else None
-        beneath = await bridge.returns.vet(self._views.change(failed)) if bridge else ()
+        bringers = await self._archive.changes([*filter(None, followed.values())])
+        last = {each.id: await self._last_successor(each) for each in bringers}
+        parents = {id: last[bringer] for id, bringer in followed.items() if bringer in last}
+        bridge, beneath, asked_at = self._bridge, list[int](), None
+        if bridge:
+            beneath, asked_at = await bridge.returns.vet(self._views.change(failed))
         await self._history.require_changes_from(failed.id)
         landed = await self._history.merged_in(set(failed.covers))
         request = ApprovalRequest(
@@ -143,7 +163,19 @@ class Returns:
             after=parents.get(failed.after or 0, failed.after),
         )
         within = still_approved(failed, landed, await self._forced_off(failed.id))
-        vetted = VettedApproval(request, failed.by, failed.pull, (*needs, *beneath), within, failed.asked_at)
+        vetted = VettedApproval(
+            request, failed.by, failed.pull, (*parents.values(), *beneath), within, asked_at, since
+        )
         change, _ = await self._admission.submit(vetted, replaces=failed)
         if bridge:
             bridge.adopt(self._views.change(change))
+
+    async def _last_successor(self, parent: Change) -> int:
+        """The change that has its work now. That may have failed in turn, and be about to return."""
+        while later := await self._archive.changes([*filter(None, [successor(parent)])]):
+            parent = later[0]
+        if may_be_followed(self._engine.state, parent):
+            raise Unavailable(f"it depends on change {parent.id}, which may yet return")
+        if not (parent.is_queued or parent.has_merged):
+            raise Conflict(f"it depends on change {parent.id}, which has ended as {parent.state}")
+        return parent.id

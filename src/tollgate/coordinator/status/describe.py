@@ -15,7 +15,14 @@ from tollgate.api.schemas import (
     ShardView,
 )
 from tollgate.base.config import Config
-from tollgate.base.wording import NOT_CONFIRMED, NOT_REBUILT, failure_cause, naming, why_overturned
+from tollgate.base.wording import (
+    MAY_RETURN,
+    NOT_CONFIRMED,
+    NOT_REBUILT,
+    failure_cause,
+    naming,
+    why_overturned,
+)
 from tollgate.ci import wording
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.status.progress import current_build, overdue_at, standing, suspicion
@@ -59,6 +66,7 @@ def describe_approval(change: Change) -> ChangeView:
         asked_at=change.asked_at,
         retry_of=change.retry_of,
         first_key=change.first_key,
+        first_change=change.first_change,
         approved_by=change.by,
         class_name=change.member.name if change.member else None,
         promoted_by=change.promoted_by,
@@ -74,6 +82,8 @@ def describe_change(
     view.advice = tuple(advice_on(gate.state, change, gate.job_sets.main.jobs)) if change.advice else ()
     if change.id in gate.state.off_main:
         change = replace(change, note=OFF_MAIN)
+    if change.left_for_check and not change.reason and gate.state.may_return(change):
+        change = replace(change, note=MAY_RETURN + change.note)
     if change.state == "merged":
         change = replace(change, note=naming(config.repo.branch, change.note))
     if change.state != "queued":
@@ -90,6 +100,7 @@ def describe_change(
         view.confirmation = change.confirmation if change.reason in RUN_REASONS else None
         view.overturned_by, view.retried_as = change.overturned_by, change.retried_as
         view.may_return, view.called_off = gate.state.may_return(change), change.is_called_off
+        view.left_for_check = change.left_for_check
         view.no_return = "" if change.retried_as else change.no_return
         return view
     ahead = gate.state.position(change)
@@ -151,6 +162,8 @@ def _verdict(change: Change, *, awaits_proof: bool) -> str:
         return f"{name} failed in build {change.build}: {cause}{_since_its_failure(change)}"
     if note == REPLACED_BY_RETRY:
         return f"{name} was withdrawn: {note}"
+    if change.left_for_check:
+        return f"{name} was withdrawn: {note}{_since_its_failure(change)}"
     # A person gives no reason. The gate and the forge give one, and have no name.
     return f"{name} was withdrawn" + (f" by {change.withdrawn_by}" if change.withdrawn_by else f": {note}")
 
@@ -168,7 +181,9 @@ def _since_its_failure(change: Change) -> str:
     if change.retried_as:
         return f"{sequel}. The gate has queued it again as change {change.retried_as}"
     # Somebody may be waiting for these to return.
-    is_barred = change.no_return and (change.failed_early or change.reason == "parent")
+    is_barred = change.no_return and (
+        change.failed_early or change.left_for_check or change.reason == "parent"
+    )
     if is_overturned or is_barred or change.is_called_off or change.no_return in NOT_REBUILT:
         by = f" by {change.withdrawn_by}" if change.withdrawn_by else ""
         return f"{sequel}. The gate will not queue it again: {change.no_return}{by}"

@@ -65,6 +65,7 @@ class Clock:
 class Engine:
     def __init__(self, store: Store, term: Term, gate: Gate, stored_index: int, now: Clock) -> None:
         self._gate, self.state, self.now = gate, gate.state, now
+        self.withdrawals = gate.requests.withdrawals
         self.view: GateView = gate
         self.stored_index = stored_index
         # It says why the store can't be written, while it can't.

@@ -3,8 +3,9 @@
 from itertools import filterfalse
 
 from tollgate.core import records as r
-from tollgate.core.appeals.model import RUN_REASONS, Appeal, is_returnable, names_of
+from tollgate.core.appeals.model import RUN_REASONS, Appeal, is_returnable, successor
 from tollgate.core.appeals.pending import with_dependents
+from tollgate.core.appeals.work import replaced_by
 from tollgate.core.model import NOTHING_OWED, Build, Candidate, Change
 from tollgate.core.proof import controls
 from tollgate.core.quarantine.lists import has_verdicts_list
@@ -15,12 +16,15 @@ MOST_STOPS = 100
 
 
 def open_for(state: State, change: Change, verdict: Build | None, tree: str | None, at: float) -> None:
-    """Opens an appeal, if the change has failed in a way that may yet be undone."""
+    """Opens an appeal, if the change has ended in a way that may yet be undone."""
     limits = state.thresholds
     is_settled = change.confirmation == "overturned" or change.retried_as
-    if not limits.passes_to_overturn or change.state != "failed" or is_settled:
+    if not limits.passes_to_overturn or is_settled:
         return
-    if change.reason == "parent":
+    if change.state == "withdrawn":
+        if not change.is_taken_back:
+            _open(state, change, Appeal(is_won=True))
+    elif change.reason == "parent":
         _wait_for_parents(state, change)
     elif change.reason in RUN_REASONS and verdict and tree:
         run = state.usual_run_seconds
@@ -62,9 +66,9 @@ def _has_passed(state: State, appeal: Appeal, build: Build) -> bool:
 
 def _wait_for_parents(state: State, change: Change) -> None:
     if settle_child(state, change):
-        appeal = Appeal(parents={id: state.changes[id].retried_as for id in change.needs})
-        for id, retried_as in appeal.parents.items():
-            if not retried_as:
+        appeal = Appeal(parents={id: successor(state.changes[id]) for id in change.needs})
+        for id, followed in appeal.parents.items():
+            if not followed:
                 state.appeals[id].children.append(change.id)
         appeal.is_won = all(appeal.parents.values())
         _open(state, change, appeal)
@@ -76,7 +80,8 @@ def settle_child(state: State, change: Change) -> bool:
     It is pending if it may return with a parent that failed early.
     """
     parents = [*filter(None, map(state.changes.get, change.needs))]
-    all_may_return = all(parent.retried_as or state.may_return(parent) for parent in parents)
+    all_may_return = all(successor(each) or may_be_followed(state, each) for each in parents)
+    change.left_for_check = bool(parents) and all(each.left_for_check for each in parents)
     change.confirmation = "pending" if any(map(_has_failed_early, parents)) else "confirmed"
     if not (may_return := is_returnable(change) and 0 < len(parents) == len(change.needs) and all_may_return):
         change.confirmation = "confirmed"
@@ -84,10 +89,15 @@ def settle_child(state: State, change: Change) -> bool:
     return may_return
 
 
+def may_be_followed(state: State, parent: Change) -> bool:
+    """Whether it has no successor yet, and may get one."""
+    return state.may_return(parent) or (parent.is_in_replacement and parent.id in state.appeals)
+
+
 def _has_failed_early(change: Change) -> bool:
     """Whether its verdict came before the full proof, and has not been confirmed."""
     return change.confirmation == "pending" or bool(
-        change.failed_early and change.retried_as and not change.upheld_by
+        change.failed_early and successor(change) and not change.upheld_by
     )
 
 
@@ -111,13 +121,13 @@ def close(state: State, id: int) -> None:
             # Its parent did fail, so its own verdict was right.
             change.confirmation = "confirmed"
         is_overturned = change.confirmation == "overturned"
-        successor = change.retried_as or (appeal.approved_again_as if is_overturned else None)
+        followed = successor(change) or (appeal.approved_again_as if is_overturned else None)
         for child in filter(state.appeals.__contains__, appeal.children):
-            if not successor:
+            if not followed:
                 closing.append(child)
             else:
                 waiting = state.appeals[child]
-                waiting.parents[id] = successor
+                waiting.parents[id] = followed
                 # The nearest parent returns last.
                 waiting.is_won = all(reversed(waiting.parents.values()))
                 state.indexes.note_appeal(child, waiting)
@@ -295,7 +305,8 @@ def _bar_children(state: State, change: Change) -> None:
     seen = set[int]()
     while barred:
         appeal = state.appeals.get((parent := barred.pop()).id)
-        children = appeal.children if appeal and not appeal.approved_again_as else ()
+        is_final = appeal and not (appeal.approved_again_as or parent.is_in_replacement)
+        children = appeal.children if appeal and is_final else ()
         for id in filterfalse(seen.__contains__, children):
             seen.add(id)
             if id in state.appeals and not (child := state.changes[id]).no_return:
@@ -314,25 +325,12 @@ def approved(state: State, change: Change) -> None:
     # A return is no new request.
     if change.retry_of or not state.thresholds.passes_to_overturn:
         return
-    by_name = state.indexes.open_by_name
-    alike = {id for name in names_of(change) for id in by_name.get(name, ())}
-    # One that only waits for the earlier change does not ask for its commit.
-    held = {id for commit in change.covers for id in by_name.get(f"commit {commit}", ())} - {*change.needs}
-    for earlier in map(state.changes.__getitem__, sorted(alike | held, reverse=True)):
-        if _is_replaced(earlier, change, is_held=earlier.id in held) and not earlier.no_return:
-            earlier.no_return = f"its work has been approved again since, as change {change.id}"
-            if earlier.commit == change.commit and (appeal := state.appeals.get(earlier.id)) and appeal.tree:
-                appeal.approved_again_as = change.id
-            _bar_children(state, earlier)
-
-
-def _is_replaced(earlier: Change, newer: Change, *, is_held: bool) -> bool:
-    if earlier.state == "queued":
-        # The changes of a stack may share a branch.
-        if newer.id <= earlier.id or earlier.id in newer.needs or is_held:
-            return False
-    elif newer.id < earlier.next_change:
-        return False
-    # Branches of two forks may have one name.
-    is_other_pull = earlier.pull and newer.pull and earlier.pull != newer.pull
-    return is_held or earlier.commit == newer.commit or not is_other_pull
+    replaced = [*replaced_by(change, state.indexes.open_work.akin_to(change), state.changes)]
+    for earlier, why in replaced:
+        earlier.no_return = why
+        if change.work is not None:
+            earlier.replaced_by, earlier.is_in_replacement = change.id, earlier.commit in change.covers
+        elif earlier.commit == change.commit and (appeal := state.appeals.get(earlier.id)) and appeal.tree:
+            appeal.approved_again_as = change.id
+    for earlier, _ in replaced:
+        _bar_children(state, earlier)

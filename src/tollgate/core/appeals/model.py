@@ -24,6 +24,8 @@ from tollgate.core.thresholds import Thresholds
 RUN_REASONS = ("tests", "timeout", "unbuildable")
 # A return has one key for each commit, so the gate can't queue a commit again twice.
 RETURN_KEY_PREFIX = "overturned-"
+# It may return after any number of pending checks, so such a key names the change that left.
+CHECK_KEY_PREFIX = "tollgate-after-check-"
 PASSES_PER_FAILURE = 2
 
 
@@ -64,9 +66,9 @@ class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
     parents: dict[int, int | None] = field(default_factory=dict)
     # These changes wait for it in that way.
     children: list[int] = field(default_factory=list)
-    # Somebody has approved its very commit again as this change, which its children follow after an overturn.
+    # Only approvals with no `work` set this. See `Change.replaced_by`.
     approved_again_as: int | None = None
-    # Its tree has passed often enough, its proof has lapsed, or all its parents have returned.
+    # Its tree has passed often enough, its proof has lapsed, or it waits for no parent.
     is_won: bool = False
 
     def passes_lacking(self, limits: Thresholds) -> int:
@@ -88,18 +90,14 @@ def is_returnable(change: Change) -> bool:
     Once a verdict is confirmed, only a pull request shows that the change is still wanted.
     """
     is_wanted = change.pull is not None or change.confirmation == "pending"
-    return is_wanted and not (has_used_its_return(change) or change.no_return)
+    return is_wanted and not change.no_return and (change.left_for_check or not has_used_its_return(change))
 
 
 def has_used_its_return(change: Change) -> bool:
-    return bool(change.retry_of or change.has_returned_before)
+    return change.has_returned_before or bool(change.retry_of and change.key.startswith(RETURN_KEY_PREFIX))
 
 
-def names_of(change: Change) -> list[str]:
-    """A later approval that shares one of these is of the same work."""
-    names = [f"commit {change.commit}"]
-    if change.pull:
-        names.append(f"pull {change.pull}")
-    if change.ref:
-        names.append(f"ref {change.ref.removeprefix('refs/').removeprefix('heads/')}")
-    return names
+def successor(change: Change) -> int | None:
+    """The change that its children follow, once nothing stands against its work."""
+    is_cleared = change.confirmation == "overturned" or change.reason not in RUN_REASONS
+    return change.retried_as or (change.replaced_by if change.is_in_replacement and is_cleared else None)

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from tollgate.base.errors import Conflict
 from tollgate.core import records as r
-from tollgate.core.appeals.model import RETURN_KEY_PREFIX, has_used_its_return
+from tollgate.core.appeals.model import CHECK_KEY_PREFIX, RETURN_KEY_PREFIX, has_used_its_return
 from tollgate.core.classes.membership import never_held
 from tollgate.core.model import Approval, Change
 from tollgate.core.state import State
@@ -17,20 +17,41 @@ def return_key(change: Approval) -> str:
     return RETURN_KEY_PREFIX + change.commit
 
 
+def key_in_place_of(ended: Change) -> str:
+    return f"{CHECK_KEY_PREFIX}{ended.id}" if ended.left_for_check else return_key(ended)
+
+
+def in_its_place(state: State, change: Change) -> Change:
+    """The last change that the gate has queued in its place, as far as the state has them. Else itself."""
+    while later := state.changes.get(change.retried_as or 0):
+        change = later
+    return change
+
+
 def require_returnable(state: State, failed: Change) -> None:
     """Call it last thing before the return is recorded, since a withdrawal may come at any moment."""
     if not state.may_return(failed):
         raise Conflict(failed.no_return or f"change {failed.id} can no longer return")
 
 
-def in_place_of(failed: Change, approval: Approval) -> Approval:
-    """The approval of a return. It rests on the failed change's request, so taking that back stops it too.
+def resting_on(earlier: Change, approval: Approval) -> Approval:
+    """An approval that nobody asked for anew. Taking back the earlier change's request stops it too."""
+    first_change = earlier.first_change or earlier.retry_of or earlier.id
+    return replace(approval, first_key=earlier.first_key or earlier.key, first_change=first_change)
+
+
+def in_place_of(ended: Change, approval: Approval) -> Approval:
+    """The approval of a return.
 
     It owes passes for the commit's earlier failures, though not for those that are overturned.
     """
-    member = failed.member and never_held(failed.member)
     return replace(
-        approval, retry_of=failed.id, first_key=failed.key, inherited=failed.inherited, member=member
+        resting_on(ended, approval),
+        retry_of=ended.id,
+        work=ended.work,
+        inherited=ended.inherited,
+        has_returned_before=has_used_its_return(ended),
+        member=ended.member and never_held(ended.member),
     )
 
 

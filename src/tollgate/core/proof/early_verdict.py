@@ -53,9 +53,13 @@ class ShortRuleBuilds(NamedTuple):
 
 
 def may_fail_early(state: State, suspect: Candidate) -> bool:
-    """Whether the change could return by itself after a wrong verdict. An urgent one would lose too much."""
+    """Whether the change and its children could return by themselves after a wrong verdict.
+
+    An urgent one would lose too much.
+    """
     change = state.changes[suspect.change or 0]
-    return not (has_used_its_return(change) or change.no_return or change.urgent)
+    children = map(state.changes.__getitem__, state.needed_by.get(change.id, ()))
+    return not (change.no_return or change.urgent or any(map(has_used_its_return, (change, *children))))
 
 
 def holds_up_a_pass(state: State, suspect: Candidate) -> bool:

@@ -213,6 +213,7 @@ class GiteaForge:
             mergers=frozenset([each for each in people if await rights.may_merge(self._api, each, rule)]),
             restricted=rule.enable_merge_whitelist,
             refusal=refusal,
+            is_draft=reading.pull.draft,
             pending=pending,
             unjudged=rules.beyond_judging(self._api.version, rule, self._settings),
         )

@@ -34,6 +34,7 @@ async def rule_on(api: GitHubApi, pull: Pull, people: Set[str], rules: Rules, un
         mergers=frozenset(login for login, (_, merges) in rights.items() if merges),
         restricted=rules.restricted,
         refusal=refusal,
+        is_draft=reading.is_draft,
         pending=pending,
         unjudged=beyond_judging(rules, has_merge_queue=reading.is_merge_queue_enabled),
     )

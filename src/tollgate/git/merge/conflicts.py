@@ -9,13 +9,12 @@ import contextlib
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from posixpath import dirname
 
-from tollgate.core.model import Approval
+from tollgate.core.model import MOST_PATHS, Approval
 from tollgate.git.command import GitFailed
 from tollgate.git.commits import LandedChange, LandingCommit, parse_landed
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.mirror.mirror import Main, Mirror
-from tollgate.git.mirror.surveyor import MOST_PATHS
 
 # The conflict is reported then, with the rivals found so far.
 SEARCH_SECONDS = 2.0

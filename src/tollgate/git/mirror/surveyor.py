@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from tollgate.base.config import Repo
 from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.core.model import MOST_PATHS
 from tollgate.git.command import GitFailed
 from tollgate.git.commits import without_fixup
 from tollgate.git.mirror.maintenance import Maintenance
@@ -21,7 +22,6 @@ from tollgate.git.objects import MOST_TEXT, Objects
 from tollgate.git.trees import Difference
 from tollgate.runtime.sidecar import Sidecar
 
-MOST_PATHS = 100
 # A few trees that name each other many times can stand for billions of files.
 MOST_CHANGED = 2_000_000
 # So many are compared without a pause for the event loop.

@@ -11,6 +11,7 @@ from tollgate.base.errors import Conflict, Unavailable
 from tollgate.base.jobs_file import BadJobsFile, Found, parse_jobs_file
 from tollgate.base.paths import JobMarks
 from tollgate.core.appeals.returns import ONLY_ONCE, in_place_of, require_returnable, return_key
+from tollgate.core.appeals.work import name_of_work
 from tollgate.core.apply import apply
 from tollgate.core.effects import (
     Assemble,
@@ -368,6 +369,7 @@ class World:
                 needs=(after,) if after and unmet else (),
                 inherited=earlier.handed_on if earlier else NOTHING_OWED,
             )
+            approval.work = name_of_work(approval, "main")
             change = self.gate.requests.approve(self.now, approval)
         self.leader.replies.append(lambda: self.referee.acknowledged(change.id, commit))
         return change

@@ -1,0 +1,321 @@
+"""A forge in memory under the real leaders of `rig.py`, and outages that strike single changes."""
+
+import asyncio
+import contextlib
+import itertools
+import secrets
+import time
+from unittest import mock
+
+from msgspec.structs import replace
+
+from tests.coordinator import rig
+from tests.coordinator.rig import FakePool, until
+from tollgate.api.schemas import ApprovalRequest, RetryRequest
+from tollgate.base.config import Gitea
+from tollgate.coordinator.service import returns
+from tollgate.core.proof.early_verdict import may_fail_early
+from tollgate.forge import bridge
+from tollgate.forge.connection import ForgeClock
+from tollgate.forge.interface import CommitStatus, Event, History, Judged, Listing, Pull, Push, Ruling, Setup
+from tollgate.runtime.tokens import Caller
+
+ADMIN, APPROVER = Caller("root", "admin"), Caller("bot", "approver")
+LINT = "the required check lint is pending"
+
+
+class Proposal:
+    """A pull request of ann's, which rob may merge."""
+
+    def __init__(self, forge, head):
+        self._forge, self.number, self.rules, self.log = forge, len(forge.proposals) + 1, Ruling(), []
+        self.pull = Pull(
+            number=self.number, state="open", author="ann", target="main", head=head, opened_at=forge.now()
+        )
+        self.pull = replace(self.pull, branch=f"pull-{self.number}")
+        forge.proposals[self.number] = self
+        self.record("push", commit=head)
+
+    @property
+    def head(self):
+        return self.pull.head
+
+    @property
+    def status(self):
+        return self._forge.statuses.get(self.head, CommitStatus("", "", "")).text
+
+    @property
+    def comments(self):
+        return [each.text for each in self.pull.events if (each.kind, each.by) == ("comment", "gate")]
+
+    def edit(self, **changes):
+        self.pull = replace(self.pull, **changes)
+        self._forge.changed[self.number] = time.time()
+
+    def record(self, kind, **details):
+        event = Event(id=str(next(self._forge.ids)), kind=kind, at=self._forge.now(), **details)
+        self.edit(events=(*self.pull.events, event))
+        return event
+
+    def amend(self, event, **changes):
+        events = (replace(each, **changes) if each.id == event.id else each for each in self.pull.events)
+        self.edit(events=tuple(events))
+
+    def review(self):
+        return self.record("approval", by="rob", commit=self.head)
+
+    def refuse(self):
+        self.record("rejection", by="rob", commit=self.head)
+
+    def say(self, text):
+        return self.record("comment", by="rob", text=text)
+
+    def dismiss(self):
+        for review in [each for each in self.pull.events if each.kind == "approval"]:
+            self.amend(review, dismissed=True)
+
+    def push(self, head):
+        self.log.append(Push(self._forge.now(), self.head, head))
+        self.edit(head=head)
+        self.record("push", commit=head)
+
+    def close(self):
+        self.edit(state="closed")
+        self.record("close", by="ann")
+
+    def require(self, **rules):
+        self.rules = Ruling(**rules)
+        self.edit()
+
+    def mark_as_draft(self, *, is_draft=True):
+        self.require(**{"refusal": "it is a draft", "is_draft": True} if is_draft else {})
+
+
+class Forge:
+    name, at_once, terse, has_spare_quota, ci_source = "gitea", 4, False, True, None
+
+    def __init__(self, host):
+        self._host, self.clock, self.ids = host, ForgeClock(), itertools.count(1)
+        self.standing = Setup("gate", 0, [], frozenset({"main"}))
+        self.proposals, self.changed, self.statuses = {}, {}, {}
+        self.ahead = 0
+        # It is awaited in each call that judges pull requests, after the answer has been worked out.
+        self.delay = self._nothing
+
+    def now(self):
+        return time.time() + self.ahead
+
+    def skip(self, seconds):
+        """Dates what follows so much later."""
+        self.ahead += seconds
+
+    def open(self, head):
+        return Proposal(self, head)
+
+    @property
+    def heads(self):
+        return {number: each.head for number, each in self.proposals.items() if each.pull.state == "open"}
+
+    async def check(self):
+        return self.standing
+
+    async def updated(self, since, most=None):
+        news = [number for number, at in self.changed.items() if at >= (since or 0)]
+        return Listing(news, self.heads, time.time(), {}, {})
+
+    async def pull(self, number):
+        return self.proposals[number].pull
+
+    async def ruling(self, pull, people):
+        return replace(self.proposals[pull.number].rules, mergers=frozenset(people & {"ann", "rob"}))
+
+    async def judge(self, numbers):
+        pulls = [self.proposals[each].pull for each in numbers]
+        judged = [Judged(each, await self.ruling(each, {"ann", "rob"})) for each in pulls]
+        await self.delay()
+        return judged
+
+    async def histories(self, numbers):
+        pulls = [self.proposals[each].pull for each in numbers]
+        return [History(each, self._host.git("rev-list", each.head, "^main").split()) for each in pulls]
+
+    async def pushes(self, pulls, since):
+        return [self.proposals[each.number].log for each in pulls]
+
+    async def may_write(self, login):
+        return login in ("ann", "rob")
+
+    async def status(self, pull):
+        return self.statuses.get(pull.head)
+
+    async def set_status(self, commit, status):
+        self.statuses[commit] = status
+
+    async def comment(self, number, text, minor=False):
+        self.proposals[number].record("comment", by="gate", text=text)
+
+    async def edit_comment(self, comment, text):
+        for each in self.proposals.values():
+            if any(event.id == comment.id for event in each.pull.events):
+                each.amend(comment, text=text)
+
+    async def mark_merged(self, pull, change):
+        if (proposal := self.proposals[pull.number]).pull.state == "open":
+            proposal.edit(state="merged")
+            proposal.record("close", by="gate")
+
+    async def _nothing(self, *_):
+        return []
+
+    missed = recount_gates = close_issues = pushes_to_main = _nothing
+
+
+class Team:
+    """People at a gate. No build ends but in `decide` and `settle`, so nothing lands while they act."""
+
+    def __init__(self, site, monkeypatch, *, has_forge=True):
+        self.site, self.host, self.forge = site, site.host, Forge(site.host)
+        # An outage fails each build that has one of these changes, until that change has failed.
+        self.struck: set[int] = set()
+        # The builds of these changes don't end.
+        self.slow: set[int] = set()
+        self.holds_appeals, site.farm.held = True, True
+        if has_forge:
+            settings = Gitea(url="http://127.0.0.1", repo="a/b", sync_seconds=0.05, hold_seconds=0.05)
+            site.config = replace(site.config, gitea=settings)
+        monkeypatch.setattr(bridge, "open_forge", lambda *_: self.forge)
+        monkeypatch.setattr(bridge, "TICK_SECONDS", 0.05)
+        monkeypatch.setattr(returns, "LOOK_SECONDS", 0.02)
+        monkeypatch.setattr(returns, "FIRST_RETRY_SECONDS", 0.02)
+        monkeypatch.setattr(returns, "LONGEST_RETRY_SECONDS", 0.2)
+        monkeypatch.setattr(rig, "FakePool", self._pool())
+
+    def _pool(self):
+        team = self
+
+        class Pool(FakePool):
+            live = 200
+
+            def _report(self, id, tree, passes):
+                state = self._listener._engine.state
+                if not (build := state.builds.get(id)):
+                    return
+                is_late = build.is_of_appeal or build.is_kept
+                is_struck = not is_late and not team.struck.isdisjoint(state.members(build))
+                # Three controls meet only the short rule, so the verdict comes before its full proof.
+                earlier = (each for each in state.builds.values() if each.subject == build.subject)
+                is_spare = build.subject and sum(each.state == "passed" for each in earlier) >= 3
+                is_held = team.holds_appeals if is_late else is_spare and team.is_early(state, build.subject)
+                # The outage meets the controls that were under way at its end, so they confirm nothing.
+                if is_late and is_held and build.job_kind == "main":
+                    self._farm.struck.add(id)
+                self._farm.lingers = lambda: bool(is_held or build.change in team.slow)
+                super()._report(id, tree, passes and not is_struck)
+
+        return Pool
+
+    def is_early(self, state, suspect):
+        """Whether the gate may fail it before its full proof. Otherwise no control is kept back."""
+        candidates = [
+            state.candidates[id] for id in state.changes[suspect].candidates if id in state.candidates
+        ]
+        return any(may_fail_early(state, each) for each in candidates)
+
+    @property
+    def state(self):
+        return self.site.current.leader.engine.state
+
+    async def start(self):
+        """A new leader takes over. The first lands one change, so that the gate knows that main passes."""
+        is_first = not hasattr(self.site, "current")
+        if not is_first:
+            await self.site.current.kill()
+        leader = (await self.site.elect()).leader
+        await until(lambda: not leader.bridge or leader.bridge._is_started)
+        if is_first:
+            await self.decide(await self.approve(self.host.change("first")))
+        return self
+
+    def request(self, commit, **fields):
+        return ApprovalRequest(commit=commit, key=secrets.token_hex(), **fields)
+
+    async def approve(self, commit, by=ADMIN, **fields):
+        request = self.request(commit, **fields)
+        return (await self.site.ask(lambda service: service.approve(request, by)))[0]
+
+    async def revert(self, change, replaces=None):
+        return (await self.site.ask(lambda service: service.revert(change.id, ADMIN, replaces)))[0]
+
+    @contextlib.contextmanager
+    def slow_forge(self):
+        """The next request to the API waits for the forge until the end. Yields an event for that wait."""
+        gate, asked, answered = self.site.current.leader.bridge, asyncio.Event(), asyncio.Event()
+
+        def slowly(call):
+            async def slow(*arguments):
+                answer = await call(*arguments)
+                if not asked.is_set():
+                    asked.set()
+                    await answered.wait()
+                return answer
+
+            return slow
+
+        with mock.patch.multiple(gate, vet=slowly(gate.vet), require_unheld=slowly(gate.require_unheld)):
+            yield asked
+        answered.set()
+
+    async def propose(self, commit):
+        """Opens a pull request, and returns it once a review has queued it."""
+        (proposal := self.forge.open(commit)).review()
+        await until(lambda: self.changes_of(commit))
+        return proposal
+
+    def changes_of(self, commit):
+        return [each for _, each in sorted(self.state.changes.items()) if each.commit == commit]
+
+    async def withdraw(self, change):
+        return await self.site.ask(lambda service: service.withdraw(change.id, by=ADMIN))
+
+    async def retry(self, change, **options):
+        request = RetryRequest(changes=[change.id], key=secrets.token_hex(), **options)
+        return await self.site.ask(lambda service: service.retry(request, ADMIN))
+
+    async def decide(self, *changes):
+        """Lets builds end until those changes have ended, and returns the first."""
+        self.site.farm.held = False
+        ended = [await self.site.verdict(each.id) for each in changes]
+        self.site.farm.held = True
+        return ended[0]
+
+    async def fail_early(self, change):
+        """An outage gives a queued change a pending verdict. Another change passes behind it."""
+        self.struck.add(change.id)
+        await self.approve(self.host.change(f"behind-{secrets.token_hex(4)}"))
+        failed = await self.decide(change)
+        assert (failed.reason, failed.confirmation) == ("tests", "pending")
+        return failed
+
+    async def until_it_returns(self, failed):
+        """The outage is over. The change in its place stays queued."""
+        self.slow.add(self.state.next_change)
+        self.site.farm.held = self.holds_appeals = False
+        await until(lambda: self.state.changes[failed.id].retried_as)
+        self.site.farm.held = self.holds_appeals = True
+
+    async def has_read(self, proposal):
+        """Returns once the gate has acted on the pull request as it is now."""
+        await self.site.current.leader.bridge._ownership.catch_up()
+        await self.site.current.leader.bridge._reconciler.reconcile(proposal.number)
+
+    async def settle(self):
+        """Lets everything run until nothing is queued or might return. Returns the names on main."""
+        self.site.farm.held = self.holds_appeals = False
+        self.slow.clear()
+        await until(lambda: not (self.state.queue or self.state.appeals or self.state.unsaved))
+        self.site.farm.held = self.holds_appeals = True
+        await self.site.check()
+        files = self.host.git("ls-tree", "--name-only", "main:src").split()
+        return {
+            each.removesuffix(".txt") for each in files if not each.startswith(("behind", "first", "lines"))
+        }
