@@ -23,7 +23,7 @@ def test_it_can_be_withdrawn_while_it_might_return_and_then_shows_its_overturn(g
     act(page, "Withdraw")
     expect(page.locator(".where")).to_contain_text("The gate will not queue it again")
     expect(page.locator("main").get_by_role("button", name="Withdraw")).to_have_count(0)
-    outage.unlink()
+    outage.end()
     overturned(team, failed)
     expect(page.get_by_role("heading", level=1)).to_contain_text("overturned")
     expect(page.locator(".rebuilds tbody tr", has_text="passed")).to_have_count(12)

@@ -3,22 +3,47 @@
 The first rebuild comes a minute after a verdict at the soonest, so each story has several pull requests.
 """
 
+import contextlib
+
 import pytest
 
 from tests.cluster.harness import until
+from tests.cluster.holds import holding, wait_for_leave
 from tests.forge.team import seconds_pass
+
+
+class Outage:
+    """A service is down that only a file named `*.db` needs.
+
+    A rebuild waits for its end. One that met it would put off the overturn until the next round.
+    """
+
+    def __init__(self, folder):
+        self._folder, self._down, self._ending = folder, folder / "down", contextlib.ExitStack()
+        self.test = (
+            f"if ls *.db; then {wait_for_leave(folder)}; "
+            f"if test -e {self._down}; then echo service down; exit 1; fi; fi"
+        )
+
+    def begin(self, team):
+        self._ending.enter_context(holding("rebuild", self._folder, lambda: team.api))
+        self._down.touch()
+        self._ending.callback(self._down.unlink)
+
+    def end(self):
+        self._ending.close()
 
 
 @pytest.fixture
 def outage(tmp_path):
-    """While this file exists, a service is down that only a file named `*.db` needs."""
-    (down := tmp_path / "down").touch()
-    return down
+    yield (outage := Outage(tmp_path))
+    outage.end()
 
 
 def start(team, outage, *options, **settings):
-    team.gate.job = f"if ls *.db && test -e {outage}; then echo service down; exit 1; fi; {team.gate.job}"
+    team.gate.job = f"{outage.test}; {team.gate.job}"
     team.start("--workers", 12, *options, connected=True, **settings)
+    outage.begin(team)
     first = team.open("first")
     first.say("/merge", team.reviewer)
     first.merged()
@@ -59,7 +84,7 @@ def test_a_pull_request_and_its_stack_land_with_nobody_acting_though_the_leader_
     assert all(each["may_return"] for each in failed.values())
     assert "queues it again by itself" in bottom.is_told("**Failed.**")
     team.gate.kill(team.api.status()["leader"])
-    outage.unlink()
+    outage.end()
 
     for pull in (bottom, top, by_token):
         landed, old = pull.merged(), now(team, failed[pull])
@@ -101,7 +126,7 @@ def test_nothing_returns_that_was_taken_back_and_each_author_is_told(new_team, o
     team.require(checks=("lint",))
     team.report(pulls["refused"].commit, "lint", "failure")
     team.restart()
-    outage.unlink()
+    outage.end()
 
     reasons = ("cancelled it", "withdrawn on request", "was closed", "was pushed", "was dismissed", "lint")
     for name, why in zip(names, reasons, strict=True):
@@ -120,7 +145,7 @@ def test_a_withdrawal_or_a_cancel_passes_on_to_the_change_that_returned(new_team
     requests = [pull.say("/merge", team.reviewer) for pull in pulls]
     failed = [fails(pull) for pull in pulls]
     team.gate.cli("pause", "--reason", "so that they stay queued")
-    outage.unlink()
+    outage.end()
     returned = [overturned(team, each)["retried_as"] for each in failed]
 
     assert f"Change {returned[0]} was withdrawn" in team.gate.cli("withdraw", failed[0]["id"]).stdout
@@ -166,7 +191,7 @@ def test_one_that_changed_while_the_gate_was_blind_stays_out_and_holds_nobody_up
     team.gate.kill("coordinator-1")
     touched.delete(touched.say("/cancel"))
     team.gate.cli("up")
-    outage.unlink()
+    outage.end()
 
     assert overturned(team, failed)["retried_as"] is None
     # A webhook that is tried again may still tell of it.
@@ -182,7 +207,7 @@ def test_one_that_has_landed_by_a_retry_is_not_told_how_to_ask_again(github_team
     pull = team.open("a.db")
     pull.say("/merge", team.reviewer)
     failed = fails(pull)
-    outage.unlink()
+    outage.end()
     seconds_pass()
     pull.say("/merge", team.reviewer)
     pull.merged()
@@ -197,9 +222,9 @@ def test_a_commit_that_has_used_its_return_is_promised_no_other(github_team, out
     pull.say("/merge", team.reviewer)
     failed = fails(pull)
     team.gate.cli("pause", "--reason", "so that it stays queued")
-    outage.unlink()
+    outage.end()
     returned = overturned(team, failed)["retried_as"]
-    outage.touch()
+    outage.begin(team)
     team.gate.cli("resume", "--all")
     assert team.api.endings(returned) == ["failed"]
     seconds_pass()
