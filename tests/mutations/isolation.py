@@ -60,6 +60,7 @@ LISTED = [
             NETWORK,
             TEMPORARY,
             "tests/worker/test_registry_logins.py",
+            "tests/worker/test_withheld.py",
         ),
         (
             "an idle checkout is closed",
@@ -87,7 +88,8 @@ LISTED = [
         ("other slots are hidden", "mounts.allow(Access.HIDDEN, slot.others)", "pass"),
         ("a sealed job has its own network", "own_network=has_own_network", "own_network=False"),
         ("a service's socket stays in reach", "mounts.connect(sockets)", "pass"),
-        ("but not an engine's", "path.resolve().name not in ENGINE_SOCKETS", "True"),
+        ("but not an engine's", "sockets - engines_among(sockets)", "sockets"),
+        ("a call to a hidden engine is seen", "mounts.swap(decoys.files)", "pass"),
         ("a registry's login is hidden", "in settings_without_logins():", "in ():"),
         ("a listed path must exist", "if missing := [", "if missing := [] and ["),
         ("changed settings are read again", "credentials.refresh()", "pass"),

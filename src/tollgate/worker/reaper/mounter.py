@@ -16,7 +16,7 @@ MS_RDONLY, MS_NOSUID, MS_NODEV, MS_NOEXEC, MS_REMOUNT = 1, 2, 4, 8, 32
 MS_BIND, MS_REC = 1 << 12, 1 << 14
 # A larger file is read-only, where a smaller one would be copied.
 LARGEST_COPY_BYTES = 2**20
-NEVER_SKIPPED = ("stage", "own_root")
+NEVER_SKIPPED = ("stage", "own_root", "use_stand_in")
 MNT_DETACH = 2
 # Where the machine's root is, until the job's own has been set up.
 OLD_ROOT = "/.tollgate-machine"
@@ -34,6 +34,7 @@ class Mounter:
         self._made = 0
         self._sealed: list[str] = []
         self._disk: Path | None = None
+        self._stand_in = Path()
         self._old_root = ""
         # The devices of the overlays whose changes end with the job.
         self._copies: set[int] = set()
@@ -227,6 +228,15 @@ class Mounter:
         # An account other than root needs Linux 5.11, and a folder with nothing mounted in it.
         self.read(folder)
 
+    def use_stand_in(self, path: str) -> None:
+        self._stand_in = self._original(path)
+
+    def swap(self, path: str) -> None:
+        if not Path(path).exists():
+            self.make_parents_like(path)
+            (Path.mkdir if self._stand_in.is_dir() else Path.touch)(Path(path))
+        _bind(str(self._stand_in), path)
+
     def _options_in(self, place: Path | None) -> list[str]:
         """An overlay marks folders with attributes, and is mounted even where it can't set them.
 
@@ -248,9 +258,9 @@ class Mounter:
         Path(path).parent.mkdir(parents=True, exist_ok=True)
         Path(path).symlink_to(target)
 
-    def copy_link(self, link: str) -> None:
+    def copy_link(self, link: str, target: str) -> None:
         self.make_parents_like(link)
-        self.link(link, str(Path(self._old_root + link).readlink()))
+        self.link(link, target)
 
     def fix_link(self, link: str) -> None:
         """A mount point can't be deleted or replaced."""

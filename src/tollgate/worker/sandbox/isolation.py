@@ -15,14 +15,10 @@ from msgspec import Struct
 from tollgate.base.errors import TollgateError
 from tollgate.worker.reaper.namespaces import INIT, line_to_init, next_sender
 from tollgate.worker.reaper.network import TUN, Network
+from tollgate.worker.sandbox.engines import ENGINE_SOCKETS, ENGINE_VARIABLES, engine_sockets
 
 # What root needs to own files and switch accounts. It can't mount, trace, make devices or read the wire.
 ROOT_CAPABILITIES = {"CHOWN": 0, "DAC_OVERRIDE": 1, "FOWNER": 3, "FSETID": 4, "KILL": 5, "SETGID": 6}
-
-ENGINE_SOCKETS = ("docker.sock", "podman.sock", "containerd.sock", "crio.sock")
-ENGINE_VARIABLES = ("DOCKER_HOST", "CONTAINER_HOST")
-
-
 ROOT_CAPABILITIES |= {"SETUID": 7, "SETPCAP": 8, "NET_BIND_SERVICE": 10, "IPC_LOCK": 14, "SYS_CHROOT": 18}
 ROOT_CAPABILITIES |= {"SYS_NICE": 23, "SYS_RESOURCE": 24, "AUDIT_WRITE": 29, "SETFCAP": 31}
 WITHOUT_ISOLATION = (
@@ -113,14 +109,6 @@ def engine_in_reach(isolation: Isolation) -> str | None:
             if not subprocess.call(["test", "-w", path], user=user, group=group, extra_groups=groups):
                 return f"{path}, which {user} may use"
     return None
-
-
-def engine_sockets() -> set[Path]:
-    session = os.environ.get("XDG_RUNTIME_DIR") or f"/run/user/{os.getuid()}"
-    names = ("docker.sock", "podman/podman.sock", "containerd/containerd.sock", "crio/crio.sock")
-    paths = [f"{folder}/{name}" for folder in ("/run", session) for name in names]
-    paths += [os.environ.get(name, "").partition("unix://")[2] for name in ENGINE_VARIABLES]
-    return {Path(path).resolve() for path in paths if os.path.exists(path)}  # noqa: PTH110
 
 
 @functools.cache

@@ -23,6 +23,8 @@ class Access(Enum):
     FRESH = "fresh"
     # A folder of the job's own, on disk, which shows the machine's entries. See `freeze_entries`.
     OWN = "own"
+    # Another file or folder takes its place. See `swap`.
+    SWAPPED = "swap"
     # The job may write it, but what it writes ends with it.
     COPY = "copy"
     # This is `COPY` for a folder that the job's account can't write. A write is then refused as in a clone,
@@ -59,6 +61,7 @@ class Mounts:
         self._guarded: set[str] = set()
         self._exempt: set[str] = set()
         self._emptied: set[str] = set()
+        self._stand_ins: dict[str, Path | None] = {}
         self._sockets: set[str] = set()
         self._in_reach: set[str] = set()
         self._cut_off: set[str] = set()
@@ -88,6 +91,11 @@ class Mounts:
     def empty(self, folders: Iterable[Path]) -> None:
         """Makes `FRESH` those that are not hidden, and have no rule of their own."""
         self._emptied.update(self._existing(folders))
+
+    def swap(self, stand_ins: Mapping[Path, Path | None]) -> None:
+        """Shows its stand-in at each real path, or nothing, unless the job may use the machine's own."""
+        list(self._existing(stand_ins))
+        self._stand_ins |= {str(path): stand_in for path, stand_in in stand_ins.items()}
 
     def connect(self, sockets: Iterable[Path]) -> None:
         """Keeps those that are not hidden in reach. A socket refuses whoever comes through a copy."""
@@ -150,10 +158,13 @@ class Mounts:
         steps += [("use_disk", str(self._disk), "")] if self._disk else []
         for path, own in access.items():
             is_large = bool(self._root) or f"{path}/".startswith(self._on_disk)
+            steps += [("use_stand_in", str(self._stand_ins[path]), "")] if own == Access.SWAPPED else []
             for action in self._actions(path, own, around[path], path in roomy):
                 steps += [("copy_on_disk" if action == "copy" and is_large else action, path, "")]
         steps += [("link", link, target) for link, target in self._links.items()]
-        steps += [("copy_link", link, "") for link in links if links[link] == Access.FRESH]
+        for link in (link for link in links if links[link] in (Access.FRESH, Access.SCRATCH)):
+            with contextlib.suppress(OSError):
+                steps += [("copy_link", link, str(Path(link).readlink()))]
         steps += [("fix_link", link, "") for link in fixed]
         for number, (file, text) in enumerate(self._texts.items()):
             if access.get(file) != Access.SCRATCH or around[file] == Access.HIDDEN:
@@ -238,7 +249,19 @@ class Mounts:
         reached = [path for path in self._cut_off if self._access_to(path) in (Access.WRITE, Access.READ)]
         access |= dict.fromkeys(reached, Access.HIDDEN)
         self._in_reach = {path for path in sockets if self._access_to(path) in (Access.WRITE, Access.READ)}
+        self._settle_stand_ins()
         self._drop_what_hides_nothing()
+
+    def _settle_stand_ins(self) -> None:
+        swapped = {
+            path: Access.SWAPPED if stand_in else Access.SCRATCH
+            for path, stand_in in self._stand_ins.items()
+            if self._access_to(path) not in (Access.WRITE, Access.READ)
+            if self._access_around(path) != Access.HIDDEN and (stand_in or os.path.lexists(path))
+        }
+        for path in [path for path in self._access if not swapped.keys().isdisjoint(_parents(path))]:
+            del self._access[path]
+        self._access |= swapped
 
     def _settle_own_root(self) -> None:
         access = self._access
@@ -282,6 +305,8 @@ class Mounts:
 
     def _actions(self, path: str, access: Access, inherited: Access, roomy: bool) -> list[str]:
         is_file = path in self._files
+        if access == Access.SWAPPED:
+            return [access.value]
         if access in EMPTIED and is_file:
             return [] if path in self._texts or inherited in EMPTIED else ["conceal"]
         if inherited in ON_OWN_DISK and access in ON_OWN_DISK:

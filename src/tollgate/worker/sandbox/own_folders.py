@@ -108,6 +108,7 @@ def give_own_root(mounts: Mounts, folder: Path, environment: Mapping[str, str]) 
     mounts.by_default(Access.READ, [Path("/dev")])
     mounts.by_default(Access.HIDDEN, map(Path, _ENGINES_FOLDERS))
     mounts.guard(_named_within(temporary, environment))
+    mounts.guard(_tools_within([*temporary, Path("/dev/shm")], environment))
     if not is_root:
         # A socket there then needs no mount, and is reached even if its service starts during the job.
         mounts.by_default(Access.READ, [Path("/run"), Path("/var/lib")])
@@ -124,6 +125,15 @@ def _named_within(folders: list[Path], environment: Mapping[str, str]) -> Iterat
         if name not in _NAME_NO_INPUT:
             paths = (Path(word) for word in value.split(os.pathsep) if word.startswith(inside))
             yield from (path for path in paths if not any(each.is_relative_to(path) for each in folders))
+
+
+def _tools_within(folders: list[Path], environment: Mapping[str, str]) -> Iterator[Path]:
+    """A tool may need any file that was installed with it, and go on silently without one."""
+    for word in environment.get("PATH", "").split(os.pathsep):
+        for path in (Path(word), Path(os.path.realpath(word))) if word.startswith("/") else ():
+            top = next((each for each in (path, *path.parents) if each.parent in folders), None)
+            if top and not any(each.is_relative_to(top) for each in folders):
+                yield top
 
 
 def _writable_below(folder: str, depth: int, points: Mapping[str, bool]) -> Iterable[Path]:

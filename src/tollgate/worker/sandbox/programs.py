@@ -87,6 +87,8 @@ def account_programs() -> Programs:
     paths = [*searched, *system, _git_installation(), *(home / name for name in _STARTED_AT_LOGIN)]
     # Pip and npm put a package there, and only its command on the search path.
     paths += [folder.with_name("lib") for folder in commands if folder.name == "bin"]
+    # Without this file, a virtual environment's Python would silently be the one that it was made from.
+    paths += [folder.with_name("pyvenv.cfg") for folder in commands]
     installed = _changeable(paths)
     shortcuts = [Path(entry) for folder in {*map(Path.resolve, commands)} for entry in _links_in(folder)]
     inside = tuple(f"{folder}/" for folder in installed)

@@ -43,13 +43,12 @@ from tollgate.worker.reaper.mounter import Step
 from tollgate.worker.reaper.namespaces import line_to_init, next_sender, set_up_sandbox
 from tollgate.worker.reaper.services import socket_files
 from tollgate.worker.sandbox.confined import Confined
+from tollgate.worker.sandbox.engines import Decoys, engine_sockets, engines_among
 from tollgate.worker.sandbox.isolation import (
-    ENGINE_SOCKETS,
     WITHOUT_ISOLATION,
     Isolation,
     bubblewrap_command,
     engine_in_reach,
-    engine_sockets,
     find_bubblewrap,
     root_capabilities,
     why_unsealed,
@@ -67,7 +66,9 @@ from tollgate.worker.sandbox.own_folders import (
     require_separate_homes,
 )
 from tollgate.worker.sandbox.programs import account_programs, links_to, own_programs, unshare_own_files
+from tollgate.worker.sandbox.working_copies import paths_named_by, redirect_working_copies
 from tollgate.worker.secrets.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
+from tollgate.worker.secrets.files import is_within
 from tollgate.worker.secrets.registry_logins import settings_without_logins
 from tollgate.worker.secrets.variables import gate_secrets, holds_any, is_anothers
 
@@ -95,6 +96,9 @@ class Launch(Struct, frozen=True):
     late_sockets: LateSockets | None = None
     # A try may reach only these ports of the machine.
     only_ports: tuple[int, ...] | None = None
+    decoys: Decoys | None = None
+    # The machine's other working copies of the repository, in which the job finds its own tree.
+    working_copies: Sequence[Path] = ()
 
 
 class Sandbox:
@@ -124,7 +128,7 @@ class Sandbox:
             origin = config.repo.url
             nodes = config.cluster.coordinators | config.cluster.cells | config.cluster.stores
             self._hidden |= {*gate_paths(config_file, config), *(dir.parent / name for name in nodes)}
-        self._tokens_dir = tokens_dir
+        self._tokens_dir, self._origin = tokens_dir, origin
         self._gate, self._tenant = DEFAULT_GATE, Tenant()
         # This is set for a try.
         self.confined: Confined | None = None
@@ -232,7 +236,9 @@ class Sandbox:
         return variables
 
     @contextlib.asynccontextmanager
-    async def launch(self, checkout: Path, shared: Sequence[Path], *, sealed: bool) -> AsyncIterator[Launch]:
+    async def launch(
+        self, checkout: Path, shared: Sequence[Path], *, sealed: bool, command: str = ""
+    ) -> AsyncIterator[Launch]:
         """The job may write `checkout` and read `shared`. It must be gone before the block ends.
 
         `sealed` is what it asks for.
@@ -266,10 +272,14 @@ class Sandbox:
             mounts.allow(Access.HIDDEN, slot.others)
             return mounts
 
+        held = contextlib.ExitStack()
         try:
             await to_the_end(enter)
             sockets = identified(socket_files())
             mounts = mounts_for({*sockets})
+            decoys = held.enter_context(contextlib.closing(Decoys(scratch, self._usable_engines(sockets))))
+            mounts.swap(decoys.files)
+            working_copies = await to_the_end(lambda: self._redirect(mounts, checkout, shared, command))
             if has_own_root:
                 seen_at, steps = JOB_FOLDER / slot.checkout.name, mounts.steps()
                 steps += [("show_own_network", "/sys", "")] if has_own_network else []
@@ -285,9 +295,23 @@ class Sandbox:
                 lambda path: mounts.is_own(Path(os.path.realpath(path))),
                 LateSockets(sockets, mounts, mounts_for),
                 self.confined.ports if self.confined else None,
+                decoys,
+                working_copies,
             )
         finally:
+            held.close()
             await to_the_end(leave)
+
+    def _usable_engines(self, sockets: Iterable[Path]) -> set[Path]:
+        """Those that the job could call in a clone. Another account keeps the engines that it may use."""
+        found = {path.resolve() for path in engines_among(sockets)} | engine_sockets()
+        wanted = (path for path in found if not (self.user or is_within(path, self._isolation.hide)))
+        return {path for path in wanted if path.is_socket() and os.access(path, os.W_OK)}
+
+    def _redirect(self, mounts: Mounts, checkout: Path, shared: Iterable[Path], command: str) -> list[Path]:
+        home, origin = home_of(self.user), None if self._tenant.id else self._origin
+        named = paths_named_by(command, self.environment(), home) | {*shared}
+        return redirect_working_copies(mounts, checkout.resolve(), origin, named, self._isolation.shown, home)
 
     def _steps_in_slot(self, mounts: Mounts, slot: Slot) -> list[Step]:
         """A root job may switch accounts, so the slot is open inside it. See journal/other-accounts.md."""
@@ -324,7 +348,7 @@ class Sandbox:
         elif Path(tempfile.gettempdir()).resolve() not in homes_of(self.user):
             mounts.exempt([Path(tempfile.gettempdir())])
         if has_own_root:
-            sockets = {path for path in sockets if path.resolve().name not in ENGINE_SOCKETS}
+            sockets = sockets - engines_among(sockets)
             mounts.fix_links(link for path in sockets for link in links_to(path))
         mounts.connect(sockets)
         self._protect_account(mounts)

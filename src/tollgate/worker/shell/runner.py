@@ -239,10 +239,12 @@ class ShellRunner(Runner):
         )
 
     async def _launch_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
-        shared = [self.workspace.cache.git_dir]
+        shared, job = [self.workspace.cache.git_dir], self.assignment.job
         async with self.sandbox.launch(
-            self._checkout, shared, sealed=self.assignment.job.asks_for_seal
+            self._checkout, shared, sealed=job.asks_for_seal, command=job.command
         ) as launch:
+            for copy in launch.working_copies:
+                log(os.fsencode(f"[tollgate: in the working copy {copy}, the job finds its own tree]\n"))
             return await self._run_job(launch, log, watch, stop)
 
     async def _run_job(self, launch: Launch, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
@@ -286,7 +288,9 @@ class ShellRunner(Runner):
                     asyncio.create_task(launch.late_sockets.keep_passing_on(job.mount_socket)).cancel
                 )
             try:
-                await race(job.ended(), stop.wait())
+                await race(
+                    job.ended(), stop.wait(), *([launch.decoys.until_called()] if launch.decoys else [])
+                )
                 self.report_end()
             finally:
                 if not (outcome := await job.end(KILL_SECONDS)):
@@ -296,6 +300,9 @@ class ShellRunner(Runner):
             await race(self._read_the_rest(reading), stop.wait())
             if reading.done():
                 reading.result()
+        if complaint := launch.decoys and launch.decoys.complaint():
+            log(os.fsencode(f"\n[tollgate: {complaint}]\n"))
+            return False
         was_stopped = stop.is_set() and outcome != reaper.CUT_OFF
         if outcome in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or was_stopped:
             return outcome == reaper.PASSED and not watch.failed
