@@ -582,6 +582,9 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [284-caches-of-uv-maven-npm](284-caches-of-uv-maven-npm.md): A broken change landed on what another job had left for uv, Maven or npm
 - [285-spoiled-lent-cache](285-spoiled-lent-cache.md): A power loss, a link or a dead worker's job spoiled a lent cache
 - [286-cache-behind-two-links](286-cache-behind-two-links.md): A job could not write a cache that lay behind two links
+- [287-hidden-engine-skips-tests](287-hidden-engine-skips-tests.md): Docker was hidden without a word, so its tests were skipped and a break landed
+- [288-job-tests-the-operators-clone](288-job-tests-the-operators-clone.md): With an editable install, jobs tested the operator's clone
+- [290-venv-in-tmp](290-venv-in-tmp.md): A virtual environment in `/tmp` silently became its base Python
 
 ## Secrets and access
 
