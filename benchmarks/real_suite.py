@@ -14,6 +14,7 @@ It prints one line of JSON.
 import asyncio
 import contextlib
 import json
+import os
 import statistics
 import subprocess
 from collections import Counter
@@ -120,7 +121,9 @@ def main(tollgate, policy, changes, rate, workers, seed, timeout, give_up, cache
         (folder / "job.toml").write_text(job_settings(tollgate, python, timeout))
         options = ["--repo", folder / "origin.git", "--config", folder / "job.toml", f"--workers={workers}"]
         options += [f"--policy={policy}"] * bool(policy)
-        subprocess.run([tollgate, "up", *where, *options], check=True, stdout=subprocess.DEVNULL)
+        # A sealed job would not see its Python in a clone under /tmp.
+        shown = os.environ | {"TOLLGATE_SHOW": str(cache.resolve())}
+        subprocess.run([tollgate, "up", *where, *options], check=True, stdout=subprocess.DEVNULL, env=shown)
         try:
             gate = json.loads((folder / "gate/cluster.json").read_text())
             driver = run_to_end(play(repository, gate, give_up))

@@ -37,7 +37,9 @@ TOLLGATE = [sys.executable, "-m", "tollgate"]
 def until(condition: Callable[[], Any]) -> Any:
     deadline = time.monotonic() + DEADLINE_SECONDS
     while not (result := condition()):
-        assert time.monotonic() < deadline, "the condition never held"
+        # An expected failure accepts an AssertionError, and must not accept a set-up that is stuck.
+        if time.monotonic() > deadline:
+            raise TimeoutError("the condition never held")
         time.sleep(0.05)
     return result
 

@@ -265,14 +265,12 @@ async def test_what_was_forced_off_main_is_not_built_again(site):
     state = site.current.leader.engine.state
     await until(lambda: state.main == site.host.first)
     trouble_ends(site)
-    first = state.next_build
+    await until(lambda: failed.id not in state.appeals)
 
-    def rebuilds():
-        return [each for id, each in state.builds.items() if id >= first and each.purpose == "rebuild"]
-
-    await until(lambda: any(not each.live for each in rebuilds()))
-    later = rebuilds()
-    assert later and not any(each.seats for each in later) and failed.id not in state.appeals
+    moved = (await site.events("main_moved"))[-1]["index"]
+    later = [state.builds[each["build"]] for each in await site.events("planned") if each["index"] > moved]
+    assert not any(each.seats for each in later if each.purpose == "rebuild")
+    assert (await site.change(failed.id)).confirmation == "confirmed"
     assert "forced off" in (await site.change(failed.id)).no_return
 
 

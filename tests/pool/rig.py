@@ -41,7 +41,8 @@ exit $(cat "$at.status")
 async def until(condition, seconds=90):
     deadline = time.monotonic() + seconds
     while not (value := condition()):
-        assert time.monotonic() < deadline, "it did not happen in time"
+        if time.monotonic() > deadline:
+            raise TimeoutError("it did not happen in time")
         await asyncio.sleep(0.02)
     return value
 
