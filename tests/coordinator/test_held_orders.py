@@ -15,10 +15,12 @@ from tests.coordinator.backups import (
     resume,
     take_backup,
 )
+from tests.coordinator.forge_rig import Team
 from tests.coordinator.rig import Trap, until
 from tests.coordinator.test_cut_off import elect_without_origin, one_queued
 from tests.git.replica import fail_over, snapshot
 from tollgate.base.errors import Unavailable
+from tollgate.coordinator.landing import held_orders
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.service import guard
@@ -365,3 +367,35 @@ async def test_the_orders_that_release_0_6_0_held_are_carried_out(site):
     await site.store.put(site.current.term, {"held-orders": json.dumps([[order, 1]]).encode()})
     await site.elect()
     assert (await site.verdict(change.id)).state == "withdrawn"
+
+
+@pytest.mark.usefixtures("quick_appeals")
+@pytest.mark.parametrize("has_returned", [False, True])
+async def test_the_withdrawal_of_a_change_that_may_return_holds(site, monkeypatch, has_returned):
+    team = await Team(site, monkeypatch, has_forge=False).start()
+    failed = await team.fail_early(await team.approve(site.host.change("A")))
+    if has_returned:
+        await team.until_it_returns(failed)
+    await site.current.leader.engine.stored()
+    await site.current.kill()
+    await elect_without_origin(site)
+    assert await is_held(site.current.service.withdraw(failed.id))
+    bring_origin_back(site)
+    assert not await team.settle()
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+async def test_nothing_lands_after_an_order_for_which_there_was_no_room(site, monkeypatch, fails_over):
+    kept, dropped = await one_queued(site), await site.approve(site.host.change("B"))
+    monkeypatch.setattr(held_orders, "MOST_BYTES", 10)
+    await elect_without_origin(site)
+    assert await is_held(site.current.service.withdraw(kept.id))
+    with pytest.raises(Unavailable, match="was not kept"):
+        await site.current.service.withdraw(dropped.id)
+    if fails_over:
+        await site.current.kill()
+        await site.elect()
+    bring_origin_back(site)
+    await until(lambda: site.current.leader.engine.state.pauses)
+    assert await shown(site) == ["further withdrawals or pauses, for which there was no room"]
+    assert site.current.leader.engine.state.queue == [dropped.id]

@@ -6,7 +6,10 @@ import pytest
 
 from tests.coordinator.forge_rig import ADMIN, APPROVER, Team
 from tests.coordinator.rig import until
-from tollgate.base.errors import Conflict, Undated
+from tests.coordinator.test_outbox import REFUSE_FENCE
+from tollgate.base.errors import Conflict, TollgateError, Unavailable, Undated
+from tollgate.coordinator.landing import outbox
+from tollgate.core.classes import held_since
 
 pytestmark = pytest.mark.usefixtures("quick_appeals")
 
@@ -251,3 +254,29 @@ async def test_a_retry_keeps_the_terms_of_a_childs_latest_approval(team):
     await team.decide(child)
     await team.retry(parent)
     assert await team.settle() == {"parent"}
+
+
+async def test_a_cancel_ends_a_request_that_was_waiting_for_a_place(team):
+    await team.has_read(pull := team.forge.open(team.host.change("A")))
+    since = held_since.mark(team.state.next_change, team.forge.now() - 20)
+    team.forge.skip(seconds=-10)
+    pull.say("/cancel")
+    await team.approve(pull.head, APPROVER, held_since=since)
+    assert not await team.settle()
+
+
+async def test_a_withdrawal_is_in_force_while_the_origin_lacks_the_failure(team, monkeypatch):
+    failed = await team.fail_early(await team.approve(team.host.change("A")))
+    monkeypatch.setattr(outbox, "ENDING_SECONDS", 0.1)
+    team.host.hook("pre-receive", REFUSE_FENCE)
+    team.state.unsaved.add(failed.id)
+    with pytest.raises(Unavailable, match="the store has the withdrawal"):
+        await team.site.current.service.withdraw(failed.id)
+    assert not team.state.may_land(team.state.changes[failed.id])
+
+
+async def test_an_admins_key_cannot_pass_for_a_pull_requests(team):
+    with pytest.raises(TollgateError, match="the gate's own"):
+        await team.site.approve(team.host.change("A"), "gitea/4000000000/1")
+    await team.site.approve(team.host.change("B"), "gitea/nightly")
+    assert await team.settle() == {"B"}

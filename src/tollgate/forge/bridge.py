@@ -70,7 +70,7 @@ class Bridge:
         self.checks = checks_on(forge, config, tokens, session)
         self._service, self._settings = service, settings
         self._retry_seconds = min(settings.sync_seconds, LONGEST_RETRY_SECONDS)
-        terms = Terms(forge.name, settings, branch, forge.clock)
+        self._terms = terms = Terms(forge.name, settings, branch, forge.clock)
         self._ownership = ownership = Ownership(
             forge, commits, memory, settings.sync_seconds, lambda each: self._add(self._due, each)
         )
@@ -161,9 +161,9 @@ class Bridge:
         await self._ownership.note_webhook(hint.subject, hint.comments)
         return json_response({}, 202)
 
-    def now(self) -> float:
-        """By the forge's clock, and never ahead of it."""
-        return self._forge.clock.earliest(time.time())
+    def time_of(self, moment: float) -> float:
+        """A moment of the gate's by the forge's clock, and never ahead of that."""
+        return self._forge.clock.earliest(min(moment, time.time()))
 
     def adopt(self, change: ChangeView) -> None:
         """Follows a change that a token has queued, which may end before the queue is next read."""
@@ -179,15 +179,17 @@ class Bridge:
         """A pull request may have been told of a change that an admin queued."""
         self._add(self._news, (number for number, head in self._forge.heads.items() if head == commit))
 
+    def require_own_key(self, key: str, *, is_held_to_pull: bool) -> None:
+        """The gate would take it for a request on a pull request."""
+        prefix = f"{self._forge.name}/"
+        if key.startswith(prefix) and (is_held_to_pull or self._terms.number_in(key)):
+            raise TollgateError(f"keys that start with {prefix} are the gate's own: choose another")
+
     async def vet(self, request: ApprovalRequest) -> tuple[Pull, tuple[int, ...]]:
         """Vets an approval by a token. It raises unless the commit's pull request may merge."""
         if not self._is_started:
             raise Unavailable(
                 self._troubles.of("sync") or "the forge's rules have not been read yet: try again"
-            )
-        if request.key.startswith(f"{self._forge.name}/"):
-            raise TollgateError(
-                f"keys that start with {self._forge.name}/ are the gate's own: choose another"
             )
         for seconds in LAG_SECONDS:
             await asyncio.sleep(seconds)

@@ -63,8 +63,11 @@ class Terms:
 
     def number_of(self, change: Approved) -> int | None:
         """The pull request that the change was queued for. Format 1 has it only in the key."""
-        match = re.fullmatch(rf"{self._forge}/([0-9]{{1,18}})/[^/]+", change.key)
-        return change.pull or (int(match[1]) if match else None)
+        return change.pull or self.number_in(change.key)
+
+    def number_in(self, key: str) -> int | None:
+        match = re.fullmatch(rf"{self._forge}/([0-9]{{1,18}})/[^/]+", key)
+        return int(match[1]) if match else None
 
     def is_in_play(self, pull: Pull) -> bool:
         return pull.state == "open" and pull.target == self.branch

@@ -1,7 +1,8 @@
 """Withdrawals and pauses that got 503, because the store had yet to be compared with the origin.
 
 Nothing may land before they are dealt with, so they wait in a row of their own. One is carried out only if it
-can mean nothing else. Otherwise the gate pauses and shows it to an admin.
+can mean nothing else. Otherwise the gate pauses and shows it to an admin. It also pauses if the row had no
+room for one.
 """
 
 import asyncio
@@ -13,14 +14,22 @@ from msgspec.structs import replace
 
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.appeals.returns import in_its_place
 from tollgate.core.model import Change, owners_on_record
 from tollgate.core.records import Paused
 from tollgate.core.requests import LandingUnderWay, Requests
+from tollgate.core.state import State
 from tollgate.store.backend import BATCH_BYTES
 from tollgate.store.interface import Store, Term
 
 HELD_ORDERS_KEY = "held-orders"
+MOST_BYTES = BATCH_BYTES // 2
 MOST_LISTED, MOST_REASON_SHOWN = 50, 80
+
+NO_ROOM = (
+    "the origin has yet to be read, and too many orders wait for that. This one was not kept, so merging will"
+    " pause until an admin has looked: repeat it"
+)
 
 
 class HeldWithdrawal(Struct, frozen=True, tag="withdrawal"):
@@ -32,9 +41,12 @@ class HeldWithdrawal(Struct, frozen=True, tag="withdrawal"):
     # For a change that the store lacked. None for a caller who may withdraw it whoever's it is.
     known_as: frozenset[str] | None = None
 
-    def applies_to(self, change: Change) -> bool:
+    def meant(self, state: State) -> Change | None:
+        """The change that might land if this order were dropped."""
+        if not (change := state.changes.get(self.change)) or self.commit not in ("", change.commit):
+            return None
         is_allowed = not self.known_as or not self.known_as.isdisjoint(owners_on_record(change))
-        return is_allowed and change.state == "queued" and self.commit in ("", change.commit)
+        return last if is_allowed and state.may_land(last := in_its_place(state, change)) else None
 
 
 class HeldPause(Struct, frozen=True, tag="pause"):
@@ -47,17 +59,22 @@ class HeldPause(Struct, frozen=True, tag="pause"):
     is_restored: bool = False
 
 
+class _Dropped(Struct, frozen=True, tag="dropped"):
+    """It stands for all the orders for which the row had no room."""
+
+
 HeldOrder = HeldWithdrawal | HeldPause
+_Held = HeldOrder | _Dropped
 
 
 class _Entry(Struct, array_like=True):
-    order: HeldOrder
+    order: _Held
 
 
 class HeldOrders:
     def __init__(self, store: Store, term: Term, engine: Engine) -> None:
         self._store, self._term, self._engine = store, term, engine
-        self._orders: list[HeldOrder] = []
+        self._orders: list[_Held] = []
         # Those that this term was given. They can't be from a backup.
         self._fresh: set[HeldOrder] = set()
         self._saved = self._row
@@ -71,7 +88,7 @@ class HeldOrders:
     @property
     def takes_more(self) -> bool:
         """Until the row is read, a new order would be written over those of earlier terms."""
-        return self._is_loaded and len(self._row) <= BATCH_BYTES // 2
+        return self._is_loaded
 
     async def load(self) -> None:
         if row := (await self._store.get([HELD_ORDERS_KEY]))[0]:
@@ -88,10 +105,13 @@ class HeldOrders:
         ]
         await self.save()
 
-    def add(self, order: HeldOrder) -> None:
-        self._fresh.add(order)
-        if order not in self._orders:
-            self._orders.append(order)
+    def add(self, order: HeldOrder) -> bool:
+        """Returns whether there was room for it."""
+        has_room = order in self._orders or len(self._row) <= MOST_BYTES
+        self._fresh.update([order] if has_room else ())
+        if (kept := order if has_room else _Dropped()) not in self._orders:
+            self._orders.append(kept)
+        return has_room
 
     def carry_out(self) -> None:
         """Those that are certain, but for the withdrawal of a change whose landing has yet to be settled."""
@@ -114,23 +134,23 @@ class HeldOrders:
             record = Paused(now, whole, restored=True, first_id=pause.id, first_at=pause.since)
         self._engine.submit(lambda gate, _: gate.write(record))
 
-    def _would_matter(self, order: HeldOrder) -> bool:
+    def _would_matter(self, order: _Held) -> bool:
         state = self._engine.state
-        if isinstance(order, HeldWithdrawal):
-            return order.change in state.changes and order.applies_to(state.changes[order.change])
+        if not isinstance(order, HeldPause):
+            return isinstance(order, _Dropped) or bool(order.meant(state))
         standing = {(each.detail, each.by, each.key) for each in (*state.pauses, *state.planned_pauses)}
         is_over = order.until is not None and order.until <= self._engine.now.time_of_day()
         return not is_over and (order.reason, order.by, order.key) not in standing
 
-    def _submit(self, order: HeldOrder) -> None:
+    def _submit(self, order: _Held) -> None:
         engine = self._engine
         if isinstance(order, HeldPause):
             given = order.reason, order.by, order.start, order.until
             # It may be over by now.
             with contextlib.suppress(Conflict):
                 engine.request(Requests.pause, *given, key=order.key, time_of_day=engine.now.time_of_day())
-        elif self._would_matter(order):
-            engine.request(Requests.withdraw, engine.state.changes[order.change], order.note, order.by)
+        elif isinstance(order, HeldWithdrawal) and (meant := order.meant(engine.state)):
+            engine.request(Requests.withdraw, meant, order.note, order.by)
 
     async def save(self) -> None:
         async with self._saving:
@@ -143,13 +163,16 @@ class HeldOrders:
                 self._saved = row
 
 
-def _is_certain(order: HeldOrder) -> bool:
+def _is_certain(order: _Held) -> bool:
     """An id with its commit names one approval in every copy of the store, and no withdrawal is undone."""
+    if isinstance(order, _Dropped):
+        return False
     return bool(order.commit) if isinstance(order, HeldWithdrawal) else not order.is_restored
 
 
-def _listing(orders: list[HeldOrder]) -> str:
-    words = list(dict.fromkeys(map(_in_words, orders)))
+def _listing(orders: list[_Held]) -> str:
+    dropped_first = sorted(orders, key=lambda each: not isinstance(each, _Dropped))
+    words = list(dict.fromkeys(map(_in_words, dropped_first)))
     if len(words) > MOST_LISTED:
         words[MOST_LISTED:] = [f"and {len(words) - MOST_LISTED} more"]
     return (
@@ -158,7 +181,9 @@ def _listing(orders: list[HeldOrder]) -> str:
     )
 
 
-def _in_words(order: HeldOrder) -> str:
+def _in_words(order: _Held) -> str:
+    if isinstance(order, _Dropped):
+        return "further withdrawals or pauses, for which there was no room"
     by = f" (by {order.by})" if order.by else ""
     if isinstance(order, HeldWithdrawal):
         return f"withdraw change {order.change}{by}"

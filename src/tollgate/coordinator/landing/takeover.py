@@ -22,7 +22,7 @@ import msgspec
 from tollgate.base.errors import Conflict, Unavailable
 from tollgate.base.gates import repository_of
 from tollgate.coordinator.landing.branch_state import ANSWERING, NEXT, NOT_IN_DOUBT, UNCOMPARED, BranchState
-from tollgate.coordinator.landing.held_orders import HeldOrder, HeldOrders
+from tollgate.coordinator.landing.held_orders import NO_ROOM, HeldOrder, HeldOrders
 from tollgate.coordinator.landing.lost_merges import LostMerges
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.restore.comparison import WAS_LIVE_KEY, Comparison
@@ -148,11 +148,16 @@ class Takeover:
         return bool(holder and holder.gate != self._identity.owner.gate and not self._lineage.has_own_ids)
 
     async def hold(self, order: HeldOrder) -> bool:
-        """Keeps an order that came before this leader may answer. Returns whether it stops landings."""
+        """Keeps an order that came before this leader may answer. Returns whether it stops landings.
+
+        If there is no room for it, it stops them all the same, and this raises.
+        """
         if self._branch is BranchState.REFUSED or not self._held.takes_more:
             return False
-        self._held.add(order)
+        has_room = self._held.add(order)
         await self._release_orders()
+        if not has_room:
+            raise Unavailable(NO_ROOM)
         return True
 
     async def _release_orders(self) -> None:

@@ -28,6 +28,7 @@ from tollgate.coordinator.service.late_requests import require_date
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.views import Views
 from tollgate.core.appeals.model import CHECK_KEY_PREFIX, RETURN_KEY_PREFIX
+from tollgate.core.classes import held_since
 from tollgate.core.classes.membership import Asker, classify, never_held
 from tollgate.core.model import REPLACED_BY_RETRY, REVERT_KEY_PREFIX, Membership
 from tollgate.forge.bridge import Bridge
@@ -148,8 +149,13 @@ class Approvals:
         self, bridge: Bridge, approval: VettedApproval, by: Caller
     ) -> tuple[VettedApproval, Pull | None]:
         """An admin may pass the forge's rules, and is held to a pull request only by naming one."""
+        bridge.require_own_key(
+            approval.request.key, is_held_to_pull=by.right != "admin" or bool(approval.pull)
+        )
         # The forge is asked later, so whatever it does not show yet comes after this.
-        approval = approval._replace(asked_at=approval.asked_at or bridge.now())
+        # One that has waited its turn was made when it began to wait.
+        made_at = held_since.time_of(held) if (held := approval.request.held_since) else math.inf
+        approval = approval._replace(asked_at=approval.asked_at or bridge.time_of(made_at))
         if by.right != "admin":
             pull, beneath = await bridge.vet(approval.request)
             return approval._replace(pull=pull.number, needs=(*approval.needs, *beneath)), pull

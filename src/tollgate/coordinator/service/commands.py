@@ -147,9 +147,10 @@ class Commands:
         return change
 
     async def _settled(self, id: int) -> Change:
-        """Only the answer to its withdrawal may tell of an ending that the origin lacks."""
+        """A refusal would give away an ending that the origin lacks. A withdrawal's answer waits for it."""
         change = await self._guard.find_change(id)
-        return await self._guard.settled_change(id) if change.reason or change.has_merged else change
+        is_refused = not (self._engine.state.may_land(change) or change.is_taken_back or change.retried_as)
+        return await self._guard.settled_change(id) if is_refused else change
 
     async def _require_that_it_stays_out(self, ended: Change) -> None:
         """For one that can't land. Whoever withdraws it must not be led to think that its commit is out."""

@@ -20,6 +20,7 @@ CONFIRM_SECONDS = 5.0
 COMPARISON_SECONDS = 2.0
 CATCHING_UP = "the new leader is catching up with the origin, and must compare its store with that first"
 HELD = "Nothing lands until this order is carried out or shown to an admin: repeat it"
+NOT_HELD = "This order was not kept: repeat it"
 
 
 @dataclass
@@ -74,7 +75,7 @@ class AnswerGuard:
             async with self._promptly("the store does not answer"):
                 if order and await self._takeover.hold(order):
                     raise Unavailable(f"{reason}. {HELD}") from None
-            raise Unavailable(reason) from None
+            raise Unavailable(f"{reason}. {NOT_HELD}" if order else reason) from None
 
     @contextlib.asynccontextmanager
     async def changing(self, order: HeldOrder | None = None) -> AsyncIterator[None]:

@@ -13,6 +13,10 @@ def mark(next_change: int, now: float) -> str:
     return f"{next_change}:{now:.6f}"
 
 
+def time_of(held_since: str) -> float:
+    return float(held_since.partition(":")[2])
+
+
 def left_after(held_since: str, change: Change) -> bool:
     """Whether it has failed, or was withdrawn, since then. One that a retry has replaced is wanted back."""
     next_change, at = held_since.split(":")
