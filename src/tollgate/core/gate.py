@@ -25,7 +25,7 @@ from tollgate.core.health import main_watch
 from tollgate.core.health.hangs import UNLEARNT, HangLimit, widest
 from tollgate.core.health.outage_watch import OutageWatch
 from tollgate.core.landing import urgency
-from tollgate.core.landing.landings import finish_records, record_push, to_land_apart
+from tollgate.core.landing.landings import explain, finish_records, record_push, to_land_apart
 from tollgate.core.landing.refusals import HostTrial
 from tollgate.core.ledger import Ledger
 from tollgate.core.losses import ci_losses, lost_builds
@@ -167,6 +167,8 @@ class Gate:
         self._archived: r.Archived | None = None
         # These changes were explained since the last batch was chosen for the archive.
         self._explained: set[int] = set()
+        # These changes stay out of the archive until the other side of their conflict has been looked for.
+        self._seeking_rivals: set[int] = set()
 
     def _at(self, now: float) -> Ledger:
         self._ledger.now = now
@@ -399,6 +401,15 @@ class Gate:
             self._disown(candidate_id)
             return
         self._break(candidate, r.Conflicted(now, candidate_id, tuple(paths), tuple(rivals), note))
+
+    def seek_rivals(self, now: float, change: int) -> None:
+        """Its conflict is reported with no rivals, and `rivals_found` follows once it has ended."""
+        self._seeking_rivals.add(change)
+
+    def rivals_found(self, now: float, change: int, rivals: Sequence[int]) -> None:
+        self._seeking_rivals.discard(change)
+        if rivals and (failed := self.state.changes.get(change)):
+            explain(self._at(now), failed, rivals, ())
 
     def _break(self, candidate: Candidate, record: r.Conflicted) -> None:
         ledger = self._ledger
@@ -904,7 +915,7 @@ class Gate:
             and (change.id in with_builds or change.id not in state.appeals)
             and change.id not in state.needed_by
             and change.confirmation != "pending"
-            and not self.seeks_partner(change.id)
+            and not (self.seeks_partner(change.id) or change.id in self._seeking_rivals)
             and not is_advised(state, change)
             and not any(build.live for build in state.builds_of(change))
         ]

@@ -11,5 +11,6 @@ A build passes through these, in this order:
 
 `lanes` lets the most urgent work go first, and `front_trouble` notices when the first change's work keeps
 failing. `sides` does all these steps for a build that decides nothing, and `probes` merges for the search
-for a failed change's partner. With `rehearsal`, a standby does the costly part of each merge in advance.
+for a failed change's partner. `rivals` names the other side of a conflict. With `rehearsal`, a standby does
+the costly part of each merge in advance.
 """

@@ -15,17 +15,15 @@ from tollgate.coordinator.merging.front_trouble import FrontTrouble
 from tollgate.coordinator.merging.job_bases import Diff, JobBases
 from tollgate.coordinator.merging.lanes import Lanes
 from tollgate.coordinator.merging.probes import Probes
+from tollgate.coordinator.merging.rivals import Rivals, added_by
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.kept_commits import GONE_COMMIT, KeptCommits
 from tollgate.core.gate import Gate
 from tollgate.core.model import FIRST, Build, Candidate, Change
 from tollgate.git.command import GitFailed
-from tollgate.git.merge.conflicts import ConflictFinder
-from tollgate.git.merge.in_memory import FileMerge
 from tollgate.git.merge.jobs_files import JobsFiles
-from tollgate.git.merge.merge_tree import Conflicted
-from tollgate.git.merge.merger import REMEMBERED_CONFLICTS, Merged, Merger, OnlyPlanned, Planned
+from tollgate.git.merge.merger import Merged, Merger, OnlyPlanned, Planned
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.runtime.tasks import race
 from tollgate.runtime.turns import Turns, urgently
@@ -71,9 +69,7 @@ class Assembler:
         self._chain_lane = Lanes(1, self._serve_urgently)
         self._scout_lane = Lanes(SCOUT_LANES, functools.partial(self._serve, in_background=True))
         self.on_record = functools.partial(on_record, archive)
-        self._rivals = ConflictFinder(mirror, merger, self.on_record)
-        # By change, and the versions of the files in which it conflicts.
-        self._rivals_of: dict[tuple[int | None, tuple[FileMerge, ...]], tuple[int, ...]] = {}
+        self._rivals = Rivals(engine, mirror, merger, self.on_record, self.require_main)
         self._bases = JobBases(self._state, mirror, merger, self.require_main, self._shared, max_carry)
         self.probes = Probes(engine, mirror, merger, self.on_record, self.require_main)
         self.coverage = Coverage(self._state, archive, mirror, merger)
@@ -254,7 +250,7 @@ class Assembler:
                 if step.id in made:
                     self._note(step, plan.future, self.jobs_files.in_merge(plan), is_saved=plan.is_saved)
             for step, plan in plans.values():
-                if plan.conflict and (rivals := self._known_rivals(step, plan.conflict)) is not None:
+                if plan.conflict and (rivals := self._rivals.known(step, plan.conflict)) is not None:
                     self._engine.submit(Gate.conflicted, step.id, plan.conflict.paths, rivals)
             return made
 
@@ -307,8 +303,7 @@ class Assembler:
         if isinstance(result, Merged):
             self._note(candidate, result, self.jobs_files.in_tree(result.tree), is_saved=True)
             return result
-        if (rivals := self._known_rivals(candidate, result)) is None:
-            rivals = await self._find_rivals(onto, candidate, change, result)
+        rivals = await self._rivals.of(onto, candidate, change, result)
         self._engine.submit(Gate.conflicted, candidate.id, result.paths, rivals)
         return None
 
@@ -330,43 +325,14 @@ class Assembler:
             self._merged.setdefault(candidate.id, merged)
         self._engine.submit(Gate.assembled, candidate.id, merged.tree, jobs)
 
-    def _known_rivals(self, candidate: Candidate, conflict: Conflicted) -> tuple[int, ...] | None:
-        """The search may take seconds, and each rebuild of the chain meets the same conflicts again."""
-        changes, rivals = self._state.changes, self._rivals_of.get((candidate.change, conflict.files))
-        unlanded = {id for id in rivals or () if id in changes and changes[id].state != "merged"}
-        return rivals if self._ahead(candidate, unlanded) == unlanded else None
-
-    async def _find_rivals(
-        self, onto: Merged, candidate: Candidate, change: Change, conflict: Conflicted
-    ) -> tuple[int, ...]:
-        state, main = self._state, self.main
-        if candidate.void or not main:
-            return ()
-        _, *above = state.lineage(candidate, state.root.depth)
-        ahead = [state.changes[each.change or 0] for each in reversed(above)]
-        rivals = await self._rivals.find(change, conflict.paths, onto, main, ahead)
-        if len(self._rivals_of) > REMEMBERED_CONFLICTS:
-            self._rivals_of.clear()
-        if conflict.files:
-            self._rivals_of[change.id, conflict.files] = rivals
-        return rivals
-
     def _shared(self, candidate: Candidate, change: Change) -> set[str]:
         """The change's commits that the changes ahead of it in this candidate have brought already."""
         changes, parents_of = self._state.changes, self._mirror.objects.parents_of
         # Those that it forked from may have been forced off main since, and brought back by another change.
         commits = set(change.covers).union(*map(parents_of, (change.commit, *change.covers)))
-        holders = {id for commit in commits for id in self._state.holders.get(commit, ())}
+        holders = set[int]().union(*(self._state.holders.get(commit, ()) for commit in commits))
         earlier = {id for id in holders if changes[id].place < change.place}
-        return {commit for id in self._ahead(candidate, earlier) for commit in changes[id].covers}
-
-    def _ahead(self, candidate: Candidate, changes: set[int]) -> set[int]:
-        """Those that the candidate adds to main."""
-        found, lineage = set[int](), self._state.lineage(candidate, self._state.root.depth)
-        while len(found) < len(changes) and (above := next(lineage, None)):
-            if above.change in changes:
-                found.add(above.change)
-        return found
+        return set[str]().union(*(changes[id].covers for id in added_by(self._state, candidate, earlier)))
 
     async def keep_merging(self) -> None:
         await self.main_known.wait()
@@ -374,6 +340,7 @@ class Assembler:
             self._chain_lane.run(),
             self._scout_lane.run(),
             self.probes.keep_listing(),
+            self._rivals.keep_explaining(),
             self.front_trouble.keep_reporting(),
         )
 
