@@ -200,12 +200,17 @@ async def test_nothing_returns_after_a_restore_without_the_origins_word(site):
     await site.current.kill()
     site.host.delete_refs("refs/tollgate")
     await catch_up_from(site, backup)
-    await resume(site)
     trouble_ends(site)
-    assert "can't tell whether it is still wanted" in await stays_out(site, failed)
+    state = site.current.leader.engine.state
+    await until(lambda: state.indexes.won_appeals)
+    await resume(site)
+    assert f"may have been withdrawn: {failed.id}." in await site.paused() and not state.queue
+    await withdraw(site, failed.id)
+    await resume(site)
+    assert "withdrawn" in await stays_out(site, failed)
 
 
-async def test_nor_once_its_last_round_may_have_ended(site, monkeypatch):
+async def test_nor_once_its_last_round_has_ended(site, monkeypatch):
     """Whoever then tried to withdraw it was told that there was no need."""
     thresholds = replace(gate.THRESHOLDS, rebuild_after_runs=(), last_rebuild_seconds=2.0)
     monkeypatch.setattr(gate, "THRESHOLDS", thresholds)
@@ -216,9 +221,8 @@ async def test_nor_once_its_last_round_may_have_ended(site, monkeypatch):
     with pytest.raises(Conflict, match="already ended"):
         await withdraw(site, failed.id)
     trouble_ends(site)
-    await catch_up_from(site, backup)
-    await resume(site)
-    assert "still wanted" in await stays_out(site, failed)
+    assert not (await catch_up_from(site, backup)).leader.engine.state.appeals
+    assert not (await site.change(failed.id)).may_return
 
 
 async def test_a_new_leader_takes_a_withdrawal_to_the_origin_that_the_last_did_not(site):

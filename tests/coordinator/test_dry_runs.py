@@ -239,3 +239,13 @@ async def test_an_upgraded_dry_run_keeps_the_commits_that_it_had_queued(site):
     await site.store.delete(leader.term, kept_commits._row(1), kept_commits._row(2))
     await lead(site, dry_run=True)
     await until_kept(site, [change.id])
+
+
+async def test_a_new_leader_answers_while_the_origin_is_away(site):
+    site.farm.held = True
+    await lead(site, dry_run=True)
+    change = await site.approve(site.host.change("A"))
+    site.host.path.rename(site.folder / "away")
+    leader = await site.elect()
+    await until(lambda: leader.leader.engine.view.pauses.find("origin"))
+    assert (await leader.service.change(change.id)).state == "queued"

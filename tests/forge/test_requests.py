@@ -608,3 +608,36 @@ def test_news_of_an_ending_that_comes_during_a_reading_gets_a_reading_of_its_own
     assert bridge._ticker.news([]) == [pull.number]
     world.tick()
     assert "**Overturned.**" in pull.comments[-1] and not bridge._ticker.news([])
+
+
+def restore(world, rows):
+    world.rows.clear()
+    world.rows.update(rows)
+    world.queue.restored_at = world.now
+    world.start()
+
+
+def test_a_restore_does_not_forget_that_the_gate_has_asked_again(world):
+    backup, pull = dict(world.rows), queued(world)
+    world.miss_a_change_of(pull)
+    assert not world.may_land(pull.changes[0])
+    world.runner.run(world._bridge._ticker._tell(pull.changes[0], None))
+    assert pull.comments[-1].startswith("**Please ask again.**")
+    world.dates[pull.number] = pull.pull.events[-1].at
+    world.tick()
+    restore(world, backup)
+    assert not world.may_land(pull.changes[0])
+    pull.say("/merge")
+    assert world.may_land(pull.changes[0])
+
+
+def test_a_command_that_was_waiting_must_be_given_again_after_a_restore(world):
+    """Only the store would know of a request for changes that was deleted since."""
+    backup, pull = dict(world.rows), world.open()
+    world.require(pending="a check is running")
+    pull.say("/merge")
+    restore(world, backup)
+    world.require()
+    assert not pull.states and pull.status.text.endswith("comment /merge")
+    pull.say("/merge")
+    assert pull.states == ["queued"]

@@ -54,10 +54,12 @@ LISTED = {
     ("coordinator/service/returns.py", LEADER): [
         ("a commit returns once", "raise Conflict(ONLY_ONCE)", "pass"),
     ],
-    ("coordinator/restore/doubts.py", LEADER): [
+    ("coordinator/restore/appeals.py", LEADER): [
         ("a restore keeps a withdrawal", "if told.is_called_off and not", "if False and not"),
-        ("a return needs the origin's word", "refs_are_current and is_known and not", "not"),
-        ("an appeal that may have ended returns nothing", " and not may_have_ended", ""),
+        ("an appeal that has ended returns nothing", "elif not told.appeal and", "elif False and"),
+    ],
+    ("coordinator/restore/doubts.py", LEADER): [
+        ("a return needs the origin's word", "refs_are_current and is_sure(change, appeal)", "True"),
         ("a stopped return's pin queues nothing", "return bool(failed and", "return bool(False and"),
     ],
     ("coordinator/merging/probes.py", LEADER): [
@@ -69,12 +71,11 @@ LISTED = {
         ("a withdrawn commit is let go", "not (is_unwanted or ", "not ("),
         ("what was forced off is let go", " or failed.failed_on in self._off_main", ""),
     ],
-    ("coordinator/restore/doubts.py", PENDING): [
+    ("coordinator/restore/appeals.py", PENDING): [
         ("a restore keeps a confirmation", "if told.upheld_by and", "if False and"),
     ],
-    ("coordinator/landing/outbox.py", PENDING): [("the origin gets a confirmation", " | Upheld", "")],
-    ("coordinator/landing/queue_pins.py", PENDING): [
-        ("a new leader saves a confirmation", "in lately_upheld(self._state))", "in ())"),
+    ("coordinator/landing/outbox.py", PENDING): [
+        ("a new leader saves a confirmation", "self._again |= all_unsaved(self._state)", "pass"),
     ],
     ("coordinator/service/commands.py", PENDING): [
         ("only a saved confirmation refuses a withdrawal", "ended.upheld_by or ", ""),

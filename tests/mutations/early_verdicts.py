@@ -84,7 +84,7 @@ LISTED = {
         ("long trouble costs few builds", "return SHARE_OF_AGE * (", "return 0 * ("),
     ],
     ("core/appeals/pending.py", PENDING): [
-        ("failing controls queue nothing", "state.appeals[id].control_failed_at)", "0)")
+        ("failing controls queue nothing", "state.appeals[id].control_failed_at, ", "")
     ],
     ("core/appeals/proofs.py", FLAPPING): [
         ("a tree that has passed takes fewer flakes", "_ONCE_PASSED = 2, 6", "_ONCE_PASSED = 2, 2"),

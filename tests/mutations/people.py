@@ -50,7 +50,7 @@ LISTED = {
         ("another site changes nothing", "not may_send(request, asked or request.method)", "False")
     ],
     ("coordinator/webhooks/sender.py", WEBHOOKS): [
-        ("no ending is told before the origin has it", "item.change not in hidden", "True"),
+        ("no ending is told before the origin has it", "_is_shown(item, changes.get(item.change))", "True"),
         ("no record is trimmed before its news is saved", "min(through, self._feed.saved_index)", "through"),
         ("only 2xx counts", "status < 300", "status < 400"),
     ],

@@ -41,7 +41,8 @@ class SlowOrigin(LargePool):
             self._renew()
         landing, fence = world.state.landing, self._origin.fence
         has_happened = landing and landing.sequels and fence.landing == landing.id
-        foreseen = [*foreseen_endings(world.state, landing, fence.commits, world.now)] if has_happened else []
+        endings = foreseen_endings(world.state, landing, fence.commits, world.now) if has_happened else ()
+        foreseen = [change for change, _ in endings]
         super()._serve_origin()
         if has_happened and not world.state.landing:
             check_foreseen(world.state, foreseen)

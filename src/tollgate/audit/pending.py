@@ -180,7 +180,9 @@ class PendingChecks:
         self._findings.require("pending", any(obstacles), what)
 
     def _in_time(self, id: int, verdict: _Verdict, now: float) -> None:
-        if now < verdict.lapses_at:
+        # A restore loses the proof's builds, and gives it another day.
+        restored_at = self._history.restores[-1]["at"] if self._history.restores else 0
+        if now < max(verdict.lapses_at, restored_at + PENDING_SECONDS):
             verdict.overdue_at = None
             return
         verdict.overdue_at = verdict.overdue_at or now

@@ -7,7 +7,7 @@ from itertools import filterfalse
 import msgspec
 
 from tollgate.core import records as r
-from tollgate.core.appeals import apply_appeals
+from tollgate.core.appeals import apply_appeals, apply_restores
 from tollgate.core.health import apply_health
 from tollgate.core.health.hangs import RecentPasses
 from tollgate.core.landing import endings, urgency
@@ -165,6 +165,12 @@ def apply(state: State, record: r.Record) -> None:
             state.trend.elected_index = state.index
         case r.Recovered():
             _recover(state, record)
+        case r.AftermathRecovered():
+            apply_restores.caught_up(state, record)
+        case r.ListRecovered():
+            state.quarantine.listings.setdefault(record.version, {}).update(record.tests)
+        case r.AftermathsSaved():
+            apply_restores.saved(state, record)
         case r.CaughtUp():
             _end_restore(state, record)
         case r.EndingsSaved():
@@ -497,7 +503,7 @@ def _recover(state: State, record: r.Recovered) -> None:
     apply_appeals.approved(state, change)
     if change.is_taken_back:
         apply_appeals.taken_back(state, change)
-    apply_appeals.open_for(state, change, record.ending.build, record.ending.tree, record.at)
+    apply_restores.reopen(state, change, record)
 
 
 def _recover_build(state: State, build: Build, record: r.Recovered) -> None:

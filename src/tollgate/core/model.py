@@ -17,7 +17,7 @@ from msgspec import Struct, field
 
 from tollgate.base.config import Job
 from tollgate.core.ci_runs import CiRun
-from tollgate.core.quarantine.model import Withheld
+from tollgate.core.quarantine.model import Listing, Withheld
 
 ChangeState = Literal["queued", "merged", "failed", "withdrawn"]
 # Only a chain build can land or fail a change. A scout is a hint for the policy. A build of the kind `main`
@@ -808,6 +808,33 @@ class ConfirmedPush(Struct, frozen=True, gc=False):
     last_change: int
 
 
+class OpenAppeal(Struct, frozen=True, omit_defaults=True, gc=False):
+    """The fields of an `Appeal` that its verdict does not tell, and that its builds can't find out again."""
+
+    control_job: str = ""
+    patience: int = 1
+    parents: dict[int, int | None] = {}
+    approved_again_as: int | None = None
+
+
+class Aftermath(Struct, frozen=True, omit_defaults=True, gc=False):
+    """The fields of a `Change` that its appeal may yet set. See `appeals.aftermath`."""
+
+    confirmation: Confirmation = "confirmed"
+    failed_early: bool = False
+    upheld_by: tuple[int, ...] = ()
+    lapsed: str = ""
+    overturned_by: tuple[int, ...] = ()
+    retried_as: int | None = None
+    no_return: str = ""
+    replaced_by: int | None = None
+    is_in_replacement: bool = False
+    is_called_off: bool = False
+    withdrawn_by: str = ""
+    # It is None once the appeal has closed, or if there never was one.
+    appeal: OpenAppeal | None = None
+
+
 class Ending(Struct, frozen=True, omit_defaults=True):
     """An ended change and its deciding build, as the origin keeps them for a restore."""
 
@@ -817,3 +844,9 @@ class Ending(Struct, frozen=True, omit_defaults=True):
     tree: str | None = None
     conflicts: tuple[str, ...] = ()
     ahead_runs: tuple[tuple[int, int], ...] = ()
+    # A change that merged has none, and nor has an ending from before format 8.
+    aftermath: Aftermath | None = None
+    # While its appeal is open, this is the quarantine list of its deciding build.
+    listing: Listing = {}
+    # It has kept these changes from ever returning, which were still queued. Their pins don't tell of that.
+    barred: dict[int, Aftermath] = {}

@@ -10,6 +10,7 @@ from msgspec import UNSET, Struct, UnsetType
 from tollgate.base.jobs_file import JobSet
 from tollgate.core.ci_runs import Check, CiRun
 from tollgate.core.model import (
+    Aftermath,
     Approval,
     BuildKind,
     Ending,
@@ -25,7 +26,7 @@ from tollgate.core.model import (
     Symptom,
     Waiver,
 )
-from tollgate.core.quarantine.model import QuarantinedTest, Withheld
+from tollgate.core.quarantine.model import Listing, QuarantinedTest, Withheld
 from tollgate.core.side_builds.model import SideEnding, SideReason, SideRequest
 from tollgate.core.thresholds import Thresholds
 
@@ -132,12 +133,26 @@ class Recovered(Fact, frozen=True):
     ending: Ending
 
 
+class AftermathRecovered(Fact, frozen=True):
+    """The origin has this of a change that is queued or has an appeal. Each decision has its own record."""
+
+    change: int
+    aftermath: Aftermath
+
+
+class ListRecovered(Fact, frozen=True):
+    """These are the next tests of an earlier quarantine list, with which a recovered verdict was given."""
+
+    version: str
+    tests: Listing
+
+
 class CaughtUp(Fact, frozen=True):
     """What the origin knew of the lost records is on record again."""
 
     # Those records last put this commit on main.
     landed: str | None = None
-    # These queued changes have neither a pin nor an ending, so they may have been withdrawn.
+    # These changes are queued or may return, but the origin can't show that they were not withdrawn.
     untraced: tuple[int, ...] = ()
 
 
@@ -149,6 +164,12 @@ class EndingsSaved(Fact, frozen=True):
     newest: str = ""
     # This is the same commit, whether or not that is known.
     last: str = ""
+
+
+class AftermathsSaved(Fact, frozen=True):
+    """The origin has these, by change, so they may be shown."""
+
+    aftermaths: dict[int, Aftermath]
 
 
 class Approved(Fact, frozen=True, omit_defaults=True):
@@ -713,8 +734,11 @@ Record = (
     | Reached
     | Restored
     | Recovered
+    | AftermathRecovered
+    | ListRecovered
     | CaughtUp
     | EndingsSaved
+    | AftermathsSaved
     | Approved
     | KeyAdded
     | Promoted

@@ -191,7 +191,7 @@ class Requests:
             self._write(r.PauseCancelled(now, pause, by))
             return
         meant = self._state.pauses if every else self._meant(pause, confirms=bool(confirm))
-        if unconfirmed := not_named(self._state.untraced, confirm):
+        if unconfirmed := self._state.that_may_land(not_named(self._state.untraced, confirm)):
             if confirm and any(each.kind == "restored" for each in meant):
                 raise Conflict(f"withdraw these changes, or confirm them too: {listed(unconfirmed)}")
             meant = [each for each in meant if each.kind != "restored"]

@@ -19,6 +19,7 @@ from tollgate.core.losses.loss_rate import LossRate
 from tollgate.core.model import (
     MOST_PASSES,
     NOTHING_OWED,
+    Aftermath,
     Build,
     Candidate,
     Change,
@@ -190,6 +191,8 @@ class State(Struct, kw_only=True, dict=True):
 
     # These changes have ended, but nobody may be told until the origin has their endings.
     unsaved: set[int] = field(default_factory=set)
+    # By change, this is what the origin has of each appeal that is open there. See `appeals.aftermath`.
+    saved_aftermaths: dict[int, Aftermath] = field(default_factory=dict)
     # This is the origin's last commit of endings. `newest_endings` is the same if that leads to all of them.
     last_endings: str = ""
     newest_endings: str = ""
@@ -202,7 +205,7 @@ class State(Struct, kw_only=True, dict=True):
     known_below: int | None = None
     # The lost records put this commit on main, so finding it there is no push from outside.
     recovered_landing: str | None = None
-    # The origin had no trace of these queued changes. The restore's pause lasts until an admin confirms them.
+    # These changes may have been withdrawn without a trace. None lands or returns until an admin confirms it.
     untraced: set[int] = field(default_factory=set)
     # Each restore adds the range of ids that it skipped, of changes and of builds, as a first and an end.
     lost_ids: list[tuple[int, int]] = field(default_factory=list)
@@ -298,6 +301,9 @@ class State(Struct, kw_only=True, dict=True):
     def may_land(self, change: Change) -> bool:
         """Whether its commit may still land without a new request, as this change or in its place."""
         return change.is_queued or self.may_return(change)
+
+    def that_may_land(self, ids: Iterable[int]) -> list[int]:
+        return [id for id in sorted(ids) if id in self.changes and self.may_land(self.changes[id])]
 
     @property
     def health(self) -> Health:

@@ -8,8 +8,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.forge.interface import Commits, Event, Forge, Judged, Pull, Push, Ruling
-from tollgate.forge.messages import PLEASE_ASK, comments_by
-from tollgate.forge.outage_windows import ASK_AGAIN, MERGED_UNSEEN
+from tollgate.forge.messages import comments_by
+from tollgate.forge.outage_windows import ASK_AGAIN, MERGED_UNSEEN, PLEASE_ASK
 from tollgate.forge.ownership import Ownership
 from tollgate.forge.request_log import RequestLog
 from tollgate.forge.terms import Approved, Terms

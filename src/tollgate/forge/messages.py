@@ -11,13 +11,12 @@ from tollgate.base.config import ForgeSettings
 from tollgate.base.gates import gate_flag
 from tollgate.base.wording import MAY_RETURN, NOT_CONFIRMED, failure_cause, named_changes
 from tollgate.forge.interface import CommitStatus, Event, Pull
-from tollgate.forge.outage_windows import ASK_AGAIN
+from tollgate.forge.outage_windows import ASK_AGAIN, PLEASE_ASK
 from tollgate.forge.terms import left_for_a_check
 
 MOST_STATUS_CHARACTERS = 240
 MOST_TESTS = 19
 MOST_BLOCK_CHARACTERS = 6000
-PLEASE_ASK = "**Please ask again.**"
 NOT_QUEUED = "Not queued: "
 NOT_LANDED = "What was pushed after that commit has **not** landed."
 RETURNS_IF_CLEARED = (

@@ -23,6 +23,7 @@ MOST_KEPT = 500
 # A commit of main that is dated so long after its child was seen has a date that says nothing.
 SKEW_SECONDS = 60
 CHANGED_UNSEEN = "it changed while the gate could not see it, and a /cancel may have been deleted"
+PLEASE_ASK = "**Please ask again.**"
 ASK_AGAIN = f"{CHANGED_UNSEEN}: comment /merge"
 MERGED_UNSEEN = "it was merged by hand, and a /cancel may have been deleted while the gate could not see it"
 
@@ -80,10 +81,13 @@ def erased_at(pull: Pull, log: Sequence[Push], known_heads: Container[str], sinc
 
 def unseen_change(pull: Pull, date: float, since: float, noticed_at: float, account: str) -> float:
     """If its date fell in an outage window, only the requests from the returned time on stand."""
-    own = (each.at for each in pull.events if (each.kind, each.by) == ("comment", account))
+    own = [each for each in pull.events if (each.kind, each.by) == ("comment", account)]
     # The gate wrote that before it lost sight, so it has had the webhooks for all that came earlier.
-    if any(date <= at <= noticed_at for at in (*own, *pull.named_at)):
-        return 0
+    if any(date <= at <= noticed_at for at in (*(each.at for each in own), *pull.named_at)):
+        # A restore may have lost what it learnt then, but the question that it asked is still there.
+        return max(
+            (each.at for each in own if each.at >= since and each.text.startswith(PLEASE_ASK)), default=0
+        )
     for each in pull.events:
         # The forge dates the pull request a moment after the request.
         if may_ask(each) and since < each.at == date - 1:

@@ -217,9 +217,8 @@ class Reconciler:
         return beneath
 
     def _may_have_been_void(self, request: Event) -> bool:
-        """Only the store knows that a review or a label did not count. A refused command has its answer."""
-        since = int(self._terms.clock.earliest(self._service.restored_at))
-        return not is_command(request) and request.at < since
+        """Only the store knows that a request did not count, or was ended by a review that is now deleted."""
+        return request.at < int(self._terms.clock.earliest(self._service.restored_at))
 
     async def _report(self, snapshot: PullSnapshot) -> bool:
         """False if there is more to tell, once the forge has caught up or has quota to spare."""

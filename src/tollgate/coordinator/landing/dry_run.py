@@ -54,6 +54,11 @@ class DryRunOutbox(Outbox):
 
     async def require_withdrawal(self, id: int) -> None:
         self.observe(())
+        if self._may_return_after_a_restore(id):
+            raise Unavailable(
+                f"the withdrawal of change {id} is in force, but a dry run can't tell the origin, so it could"
+                " return after an older backup is restored: repeat this request once the gate is live"
+            )
         if id in self._state.unsaved:
             raise Unavailable(
                 f"the withdrawal of change {id} is in force, but a dry run can't drop a pin from when the"
@@ -62,6 +67,12 @@ class DryRunOutbox(Outbox):
                 if self._pinned is not None
                 else f"the withdrawal of change {id} is in force, but the origin is yet to be read: try again"
             )
+
+    def _may_return_after_a_restore(self, id: int) -> bool:
+        """Whether it has an appeal from when the gate was live, or stands in for a change that has one."""
+        change, saved = self._state.changes.get(id), self._state.saved_aftermaths
+        earlier = (change.retry_of, change.first_change) if change else ()
+        return bool(change and change.reason) or not saved.keys().isdisjoint((id, *earlier))
 
     async def until_orders_saved(self) -> bool:
         return True
@@ -95,9 +106,10 @@ class DryRunTakeover(Takeover):
 
     _pins: DryRunPins
 
-    def _agrees_with_last_fetch(self) -> bool:
-        """The origin knows nothing of a dry run."""
-        return True
+    async def load(self) -> None:
+        await super().load()
+        # The origin knows nothing of a dry run, so the store need not agree with its fence.
+        self._looks_current = not self._comparison.has_seen_more
 
     async def hold(self, order: HeldOrder) -> bool:
         """Nothing can land, and the store may be a backup that is only looked at."""

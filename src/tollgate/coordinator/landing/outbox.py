@@ -3,32 +3,23 @@
 import asyncio
 import contextlib
 import heapq
-from collections.abc import Callable, Iterable, Sequence
+import time
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple, NoReturn
 
 import structlog
 
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.restore.admin_commands import lack_something, orders_of
-from tollgate.coordinator.restore.restore_notes import ending_of, endings_of_push
+from tollgate.coordinator.restore.restore_notes import ending_of, endings_of_push, with_bars
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.appeals.pending import with_dependents
-from tollgate.core.model import Ending, Landing
-from tollgate.core.records import (
-    AppealDropped,
-    Approved,
-    CalledOff,
-    EndingsSaved,
-    Explained,
-    KeyAdded,
-    Overturned,
-    Record,
-    Searched,
-    Upheld,
-)
+from tollgate.core.appeals.aftermath import aftermath_of, all_unsaved, is_unsaved, saving
+from tollgate.core.gate import Gate
+from tollgate.core.model import Aftermath, Ending, Landing
+from tollgate.core.records import EndingsSaved, Explained, KeyAdded, Record, Searched
 from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.origin.endings import ended_ids
+from tollgate.git.origin.endings import ended_changes
 from tollgate.git.origin.fence import AdminCommands, Fence
 from tollgate.git.origin.origin import Origin
 from tollgate.runtime.tasks import Notifier
@@ -41,8 +32,10 @@ ENDING_SECONDS = 5.0
 PACED_TURNS = 3
 ENDINGS_A_PUSH, FEW_ENDINGS = 500, 20
 RETRY_SECONDS = 5.0
+# Between pushes, the search for appeals that have news rests for this multiple of the time that it took.
+REST_FACTOR = 200
 
-_Revision = Explained | Searched | KeyAdded | Upheld | Overturned | CalledOff | AppealDropped
+_Revision = Explained | Searched | KeyAdded
 
 
 class Parcel(NamedTuple):
@@ -76,6 +69,8 @@ class Outbox:
         # It is set when an answer has waited in vain. No read then waits until a push has got through.
         self._overdue = False
         self._lander_is_due = lander_is_due
+        # The appeals were last compared with the origin's at this index, and may be again at this time.
+        self._compared_index, self._compare_at = 0, 0.0
 
     @property
     def due(self) -> set[int]:
@@ -88,6 +83,8 @@ class Outbox:
 
     @property
     def is_empty(self) -> bool:
+        if time.monotonic() >= self._compare_at:
+            self._find_news_of_appeals()
         return not (self._state.unsaved or self._again or self._has_orders)
 
     @property
@@ -111,20 +108,21 @@ class Outbox:
             return None
         return "the origin may lack the latest pause, promotion or drain: a restore would then lose it"
 
+    def _find_news_of_appeals(self) -> None:
+        if self._compared_index != self._state.index:
+            began, self._compared_index = time.monotonic(), self._state.index
+            self._again |= all_unsaved(self._state)
+            self._compare_at = began + REST_FACTOR * (time.monotonic() - began)
+
     def write_again(self, ids: Iterable[int]) -> None:
         changes = self._state.changes
         self._again.update(id for id in ids if id not in changes or changes[id].state != "queued")
 
     def observe(self, records: Iterable[Record]) -> None:
-        """A change may be explained, confirmed, cleared or called off, or get a key, after its ending."""
-        revised = set[int]()
-        for record in records:
-            if isinstance(record, _Revision) and not self._was_foreseen(record):
-                revised.add(record.change)
-                if isinstance(record, Upheld):
-                    revised.update(with_dependents(self._state, record.change))
-            elif isinstance(record, Approved) and record.approval.retry_of:
-                revised.add(record.approval.retry_of)
+        """A change may be explained, or get a key, after its ending."""
+        revised = {
+            each.change for each in records if isinstance(each, _Revision) and not self._was_foreseen(each)
+        }
         self._revised |= revised
         self.write_again(revised)
 
@@ -148,20 +146,35 @@ class Outbox:
         if not state.unsaved:
             return
         endings = await self._origin.endings_since(state.last_endings, min(state.unsaved))
-        told = {(each.change.id, each.change.commit, each.change.state) for each in endings}
         unsaved = await self._archive.changes(sorted(state.unsaved))
-        self.were_in_push(
-            taken := [each.id for each in unsaved if (each.id, each.commit, each.state) in told]
-        )
+        own = {(each.id, each.commit, each.state) for each in unsaved}
+        taken = [each for each in endings if (each.change.id, each.change.commit, each.change.state) in own]
+        self._were_in_push({each.change.id: each.aftermath for each in taken})
         # They may have been explained since.
-        self.write_again(taken)
+        self.write_again(each.change.id for each in taken)
 
-    def were_in_push(self, ids: Iterable[int]) -> None:
-        """The origin has these endings from a push whose answer is not on record."""
+    def were_in_landing(self, ids: Iterable[int]) -> None:
+        """These changes have just ended by a push that got no answer, which took their endings along."""
         state = self._state
-        if saved := tuple(sorted(state.unsaved.intersection(ids))):
+        ended = filter(None, map(state.changes.get, ids))
+        self._were_in_push({each.id: aftermath_of(each, state.appeals.get(each.id)) for each in ended})
+
+    def _were_in_push(self, aftermaths: Mapping[int, Aftermath | None]) -> None:
+        state = self._state
+        if saved := tuple(sorted(state.unsaved.intersection(aftermaths))):
+            self._record_aftermaths(aftermaths)
             chain = state.newest_endings, state.last_endings
             self._engine.submit(lambda gate, now: gate.write(EndingsSaved(now, saved, *chain)))
+
+    def _record_aftermaths(self, aftermaths: Mapping[int, Aftermath | None]) -> None:
+        saved = self._state.saved_aftermaths
+        news = [
+            (id, each)
+            for id, each in aftermaths.items()
+            if each and each != saved.get(id) and (each.appeal or id in saved)
+        ]
+        for record in saving(news, self._engine.now()):
+            self._engine.submit(_write, record)
 
     async def run(self) -> NoReturn:
         while True:
@@ -178,7 +191,10 @@ class Outbox:
                 self._record_saved(())
 
     async def _write_missing(self) -> None:
-        kept = await ended_ids(self._mirror.git, self._origin.newest_endings)
+        kept = await ended_changes(self._mirror.git, self._origin.newest_endings)
+        # The origin may have gone back to before the news of an appeal.
+        saved = self._state.saved_aftermaths
+        self.write_again(id for id, aftermath in kept.items() if aftermath != saved.get(id))
         end = self._state.next_change
         for first in range(1, end, ENDINGS_A_PUSH):
             ids = [id for id in range(first, min(first + ENDINGS_A_PUSH, end)) if id not in kept]
@@ -194,21 +210,27 @@ class Outbox:
         """Gathers what the next push takes along. Endings that nobody may be told of yet come first."""
         state = self._state
         self._revised.clear()
+        self._find_news_of_appeals()
         ids = heapq.nsmallest(
             min(self._most_endings, ENDINGS_A_PUSH), self.due, key=lambda id: (id not in state.unsaved, id)
         )
         # Unless it is delivered, the next is smaller. This one may be too large for a hook or a proxy.
         self._most_endings = max(FEW_ENDINGS, len(ids) // 2)
         orders = orders_of(state) if self._has_orders else None
-        if ids or orders:
-            # The origin must not tell of anything that a crash could still undo.
-            await self._engine.stored()
         changes = [change for change in await self._archive.changes(ids) if change.state != "queued"]
         # These were pinned, and never recorded.
         self._again -= set(ids).difference(change.id for change in changes)
         rows = await self._archive.builds([change.build for change in changes if change.build])
         builds = {row.build.id: row for row in rows}
-        return Parcel([ending_of(each, builds.get(each.build or 0)) for each in changes], orders)
+        endings = [
+            ending_of(state, each, state.appeals.get(each.id), builds.get(each.build or 0))
+            for each in changes
+        ]
+        endings = with_bars(state, endings)
+        if ids or orders:
+            # The origin must not tell of anything that a crash could still undo.
+            await self._engine.stored()
+        return Parcel(endings, orders)
 
     def foresee(self, landing: Landing, commits: Sequence[str]) -> list[Ending]:
         """The endings that a landing's push takes along besides its parcel."""
@@ -221,9 +243,10 @@ class Outbox:
 
     def delivered(self, parcel: Parcel) -> None:
         """The origin has taken the parcel, so its endings may be shown."""
+        self._record_aftermaths({each.change.id: each.aftermath for each in parcel.endings})
         for saved in (ending.change for ending in parcel.endings):
             self._again.discard(saved.id)
-            if saved.id in self._revised:
+            if saved.id in self._revised or is_unsaved(self._state, saved.id):
                 self._again.add(saved.id)
             if saved.is_taken_back:
                 self._saved_withdrawals.add(saved.id)
@@ -243,8 +266,9 @@ class Outbox:
         self._engine.submit(lambda gate, now: gate.write(EndingsSaved(now, changes, newest, last)))
 
     async def until_saved(self, ids: Iterable[int]) -> None:
-        """Call before telling of these endings. It may give up: hide those that are still `State.unsaved`."""
-        unsaved = self._state.unsaved
+        """Call before telling of these endings. It may give up, so hide what the origin still lacks."""
+        unsaved, ids = self._state.unsaved, set(ids)
+        self._again.update(id for id in ids if is_unsaved(self._state, id))
         if not self._overdue and (due := {id for id in ids if id in unsaved or id in self._again}):
             await self._wait_for_origin(lambda: due.isdisjoint(unsaved) and due.isdisjoint(self._again))
 
@@ -298,3 +322,7 @@ class Outbox:
             return False
         finally:
             self._waiting -= 1
+
+
+def _write(gate: Gate, now: float, record: Record) -> None:
+    gate.write(record)

@@ -12,7 +12,6 @@ from tollgate.coordinator.landing.failed_trees import FailedTrees
 from tollgate.coordinator.landing.outbox import Outbox, Parcel
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.kept_commits import KeptCommits
-from tollgate.core.appeals.pending import lately_upheld
 from tollgate.core.model import Approval, Landing
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.failed_commits import Keeping
@@ -74,9 +73,6 @@ class QueuePins:
     async def adopt(self, pins: Iterable[Pin]) -> None:
         """A new leader calls this with the origin's pins, to send whatever the last one may not have."""
         self.outbox.write_again(pin.approval.id for pin in pins)
-        # The last leader may have gone before the origin took these withdrawals and confirmations.
-        self.outbox.write_again(id for id in self._state.appeals if self._state.changes[id].is_called_off)
-        self.outbox.write_again(change.id for change in lately_upheld(self._state))
         await self._replace_missing()
 
     def sweep_soon(self) -> None:

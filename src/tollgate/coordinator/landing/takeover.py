@@ -81,7 +81,7 @@ class Takeover:
         archive = Archive(store, engine.state)
         self._lineage = Lineage(engine.state, archive, mirror, merger, origin, identity)
         self.lost_merges = LostMerges(engine, archive, mirror, origin)
-        self._recovery = Recovery(store, term, engine, archive, mirror, identity, notes)
+        self._recovery = Recovery(store, term, engine, archive, mirror, merger, identity, notes)
         self._held = HeldOrders(store, term, engine)
         self._comparison = Comparison(
             store,
@@ -394,7 +394,7 @@ class Takeover:
             pushed_at = await self._told_time(landing)
             self._engine.submit(lambda gate, now: gate.landed(pushed_at or now, commits))
             if is_named:
-                self._pins.outbox.were_in_push(landing.changes)
+                self._pins.outbox.were_in_landing(landing.changes)
             self._pins.outbox.write_again(landing.changes)
         elif self._may_be_outdated(landing):
             self._engine.submit(Gate.not_landed, TOLD_BY_ORIGIN)

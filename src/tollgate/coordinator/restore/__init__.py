@@ -12,6 +12,7 @@ A store that is behind then catches up:
 
     recovery         skips the ids that may have been used, and records the endings and pins of the origin
     admin_commands   brings back the pauses, promotions and drains that admins ordered
+    appeals          brings back what has become of each verdict, and what its rebuilds need
     doubts           finds the pins and appeals that can't be trusted
     restore_notes    has what a coordinator's own folder knows, and the origin may not
 

@@ -1,19 +1,15 @@
 """What a restore can't take as the origin has it: pins that were never acknowledged, and open appeals.
 
 A host may finish a push that got no answer, so a pin does not prove that its approval was acknowledged.
-An appeal that is open in the backup may have ended in the records that were lost.
+A change that may return may have been withdrawn in the records that were lost.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
 
-from tollgate.base.wording import NOT_REBUILT
-from tollgate.core import records as r
 from tollgate.core.appeals.model import Appeal
 from tollgate.core.model import Approval, Change, Ending
 from tollgate.core.state import State
 from tollgate.git.origin.pins import Pin
-
-MAY_BE_UNWANTED = "the gate was restored, and can't tell whether it is still wanted"
 
 
 class LaterApprovals:
@@ -40,7 +36,7 @@ class LaterApprovals:
 def older_than_a_withdrawal(pins: Sequence[Pin], endings: Sequence[Ending]) -> Iterator[int]:
     """Ids can't order an old leader's pin and a new one's change. Clocks are good enough only for a doubt."""
     changes = sorted((each.change for each in endings), key=lambda change: change.id)
-    withdrawn = {change.commit: change for change in changes if change.state == "withdrawn"}
+    withdrawn = {change.commit: change for change in changes if change.is_taken_back}
     for pin in pins:
         held = (withdrawn[commit] for commit in pin.approval.covers if commit in withdrawn)
         others = (change for change in held if change.id not in pin.approval.needs)
@@ -48,40 +44,24 @@ def older_than_a_withdrawal(pins: Sequence[Pin], endings: Sequence[Ending]) -> I
             yield pin.approval.id
 
 
-def appeal_revisions(state: State, endings: Sequence[Ending], now: float) -> Iterator[r.Record]:
-    """An ending is written again when its change is withdrawn, confirmed or cleared. Write each in turn."""
-    for told in (ending.change for ending in endings):
-        if told.id not in state.appeals or told.commit != state.changes[told.id].commit:
-            continue
-        if told.is_called_off and not state.changes[told.id].is_called_off:
-            yield r.CalledOff(now, told.id, told.no_return, told.withdrawn_by)
-        if told.upheld_by and state.changes[told.id].confirmation == "pending":
-            yield r.Upheld(now, told.id, *told.upheld_by)
-        if told.lapsed and not state.changes[told.id].lapsed:
-            yield r.Lapsed(now, told.id, told.lapsed)
-        if told.confirmation == "overturned":
-            yield r.Overturned(now, told.id, told.overturned_by, told.no_return, told.retried_as)
-        elif (told.reason == "parent" and told.no_return) or told.no_return in NOT_REBUILT:
-            yield r.AppealDropped(now, told.id, told.no_return)
-
-
 def doubtful_returns(
     state: State, endings: Sequence[Ending], now: float, *, refs_are_current: bool
-) -> list[r.Record]:
-    """Calls off each return that somebody may have withdrawn, or been told was no longer possible."""
-    vouched = {(each.change.id, each.change.commit) for each in endings}
+) -> Iterator[int]:
+    """The changes that may return, though they may have been withdrawn, or said to be past returning."""
+    told = {(each.change.id, each.change.commit): each for each in endings}
 
     def is_sure(change: Change, appeal: Appeal) -> bool:
-        # Nobody could withdraw a failure that was never shown.
-        is_known = (change.id, change.commit) in vouched or change.id in state.unsaved
-        may_have_ended = appeal.rounds and appeal.rounds[-1] < now
-        return refs_are_current and is_known and not may_have_ended
+        if not (ending := told.get((change.id, change.commit))):
+            # Nobody could withdraw a failure that was never shown.
+            return change.id in state.unsaved
+        # Before format 8, the origin was not told of the end of an appeal's last round.
+        return bool(ending.aftermath) or not (appeal.rounds and appeal.rounds[-1] < now)
 
-    return [
-        r.CalledOff(now, id, MAY_BE_UNWANTED)
-        for id, appeal in state.appeals.items()
-        if state.may_return(change := state.changes[id]) and not is_sure(change, appeal)
-    ]
+    for id, appeal in state.appeals.items():
+        if state.may_return(change := state.changes[id]) and not (
+            refs_are_current and is_sure(change, appeal)
+        ):
+            yield id
 
 
 def was_stopped(pinned: Approval, known: Mapping[int, Change]) -> bool:

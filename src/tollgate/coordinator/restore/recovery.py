@@ -8,10 +8,9 @@ import structlog
 from msgspec.structs import replace
 
 from tollgate.base.errors import Conflict
-from tollgate.coordinator.restore import admin_commands
+from tollgate.coordinator.restore import admin_commands, appeals
 from tollgate.coordinator.restore.doubts import (
     LaterApprovals,
-    appeal_revisions,
     doubtful_returns,
     older_than_a_withdrawal,
     was_stopped,
@@ -28,6 +27,7 @@ from tollgate.core.model import MOST_FORCED_OFF, Approval, Change, Ending
 from tollgate.core.requests import Requests, queued_as
 from tollgate.core.state import BUILD_ID_GAP
 from tollgate.git.commits import LandingCommit
+from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.lost import ends_of_lost
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.fence import Fence
@@ -69,12 +69,14 @@ class Recovery:
         engine: Engine,
         archive: Archive,
         mirror: Mirror,
+        merger: Merger,
         identity: Identity,
         notes: RestoreNotes,
     ) -> None:
         self._identity, self._notes = identity, notes
         self._store, self._term, self._archive, self._mirror = store, term, archive, mirror
         self._engine, self._state, self._now = engine, engine.state, engine.now
+        self._lost_jobs = appeals.LostJobs(engine, mirror, merger)
 
     def _write(self, record: r.Record) -> None:
         self._engine.submit(lambda gate, _: gate.write(record))
@@ -115,9 +117,11 @@ class Recovery:
         """
         state = self._state
         lost_ids = range(state.known_below or state.next_change, state.next_change)
-        for record in appeal_revisions(state, trace.endings, self._now()):
+        for record in appeals.revisions(state, trace.endings, self._now()):
             self._write(record)
         await self._recover(trace.endings)
+        for record in appeals.as_saved(state, trace.endings, self._now()):
+            self._write(record)
         # Main may hold another gate's commits too. A pin or an ending has the better claim to an id.
         pinned = {pin.approval.id: pin.approval.commit for pin in sorted(trace.pins, key=_epoch)}
         known = {ending.change.id for ending in trace.endings}
@@ -140,6 +144,8 @@ class Recovery:
             untraced, unknown = [], await self._withdraw(untraced)
         self._shrink_to(trace.pins)
         await self.approve(trace.pins, trace.endings)
+        for record in appeals.bars(state, trace.endings, self._now()):
+            self._write(record)
         # After the origin's own account, which has the better claim to an id.
         await self._recover(withdrawals := self._notes.withdrawals(self._identity.owner.gate))
         known.update(ending.change.id for ending in withdrawals)
@@ -150,6 +156,7 @@ class Recovery:
         unnamed = [each for each in trace.unnamed if each.commit not in explained]
         forced_off = await self._lost_meanwhile(trace.fence, main_now)
         self._engine.submit(Gate.ci_reports_lost)
+        await self._lost_jobs.define(main_now)
         # What follows then goes in one append. Half of the orders would pass for all.
         await self._engine.stored()
         self._engine.keep_in_one_append()
@@ -160,15 +167,15 @@ class Recovery:
         doubted = {*untraced, *unconfirmed, *overtaken}
         untraced = [id for id in state.queue if state.stale_refs or id in doubted]
         refs_are_current = not state.stale_refs and trace.refs == "current"
-        for record in doubtful_returns(state, trace.endings, self._now(), refs_are_current=refs_are_current):
-            self._write(record)
+        doubted.update(doubtful_returns(state, trace.endings, self._now(), refs_are_current=refs_are_current))
+        untraced += [id for id in state.appeals if id in doubted]
         records = list(admin_commands.catching_up(state, told, self._now(), self._now.time_of_day()))
         for record in records:
             self._write(record)
         if forced_off:
             self._engine.submit(Gate.forced_off, forced_off)
         # A new gate on a branch that an earlier one left in order has nothing to ask.
-        if state.main or state.queue:
+        if state.main or state.queue or untraced:
             self._write(r.Paused(self._now(), _pause_reason(state.queue, unknown, unnamed), restored=True))
         log.warning("caught up from the origin", queued=listed(state.queue), unknown=listed(unknown))
         self._write(r.CaughtUp(self._now(), landed, tuple(untraced)))
@@ -238,7 +245,8 @@ class Recovery:
             await self._store.put(self._term, await self._deciders(batch))
             for ending in batch:
                 if (change := self._state.changes.get(ending.change.id)) is None or change.state == "queued":
-                    self._engine.submit(Gate.recover, ending)
+                    # These two get records of their own, since they may be large.
+                    self._engine.submit(Gate.recover, replace(ending, listing={}, barred={}))
             await self._engine.stored()
 
     async def _still_open(self, endings: Sequence[Ending]) -> list[Ending]:

@@ -6,6 +6,7 @@ That is a dry run's withdrawals, and how far each restore has skipped the ids.
 import asyncio
 import contextlib
 import os
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import NoReturn
@@ -20,8 +21,10 @@ from tollgate.coordinator.restore.last_seen import AskPeers, LastSeen
 from tollgate.coordinator.storage.archive import BuildRow, kept_paths
 from tollgate.coordinator.storage.identity import IDENTITY_KEY, read_identity
 from tollgate.coordinator.storage.snapshots import load_snapshot, replay
+from tollgate.core.appeals.aftermath import aftermath_of
+from tollgate.core.appeals.model import Appeal
 from tollgate.core.landing.endings import foreseen_endings
-from tollgate.core.model import Change, Ending, Landing
+from tollgate.core.model import Aftermath, Change, Ending, Landing
 from tollgate.core.records import Record, Restored, Withdrawn
 from tollgate.core.state import State
 from tollgate.store.disk import sync
@@ -86,7 +89,7 @@ class RestoreNotes:
 class DryRunNotes(RestoreNotes):
     def _note_of(self, gate: str, state: State, record: Record) -> _Note | None:
         if isinstance(record, Withdrawn):
-            return _Note(gate, ending_of(state.changes[record.change]))
+            return _Note(gate, ending_of(state, state.changes[record.change], None))
         return super()._note_of(gate, state, record)
 
     async def follow_as_standby(self, store: Store, copy: Callable[[], State | None]) -> NoReturn:
@@ -126,17 +129,37 @@ class DryRunNotes(RestoreNotes):
 
 def endings_of_push(state: State, landing: Landing, commits: Sequence[str], now: float) -> list[Ending]:
     """Returns the endings as they will be if the push of these commits happens."""
+    endings = [
+        ending_of(state, each, appeal, BuildRow.of(state, state.builds[each.build or 0]))
+        for each, appeal in foreseen_endings(state, landing, commits, now)
+    ]
+    return with_bars(state, endings)
+
+
+def with_bars(state: State, endings: list[Ending]) -> list[Ending]:
+    """Adds to each the queued changes that it has replaced, or that hold its withdrawn commit."""
+    barred = defaultdict[int | None, dict[int, Aftermath]](dict)
+    withdrawn = {each.change.commit: each.change.id for each in endings if each.change.is_taken_back}
+    for change in (
+        each for each in map(state.changes.__getitem__, state.queue if endings else ()) if each.no_return
+    ):
+        for id in (change.replaced_by, *map(withdrawn.get, withdrawn.keys() & change.covers)):
+            barred[id][change.id] = aftermath_of(change, None)
     return [
-        ending_of(each, BuildRow.of(state, state.builds[each.build or 0]))
-        for each in foreseen_endings(state, landing, commits, now)
+        replace(each, barred=barred[id]) if (id := each.change.id) in barred else each for each in endings
     ]
 
 
-def ending_of(change: Change, row: BuildRow | None = None) -> Ending:
+def ending_of(state: State, change: Change, appeal: Appeal | None, row: BuildRow | None = None) -> Ending:
     """What is kept of an ended change outside the store, so that a restore can put it back on record."""
-    ending = Ending(replace(change, paths=kept_paths(change), builds=[], candidates=[]))
+    aftermath = None if change.merged_as else aftermath_of(change, appeal)
+    # Later approvals are compared with the files of a change that may return.
+    paths = change.paths if appeal else kept_paths(change)
+    ending = Ending(replace(change, paths=paths, builds=[], candidates=[]), aftermath=aftermath)
     if row is None:
         return ending
+    if appeal and not appeal.parents:
+        ending = replace(ending, listing=state.quarantine.listings.get(row.build.quarantine, {}))
     # Whoever can read the repository can read this, and a job's output may hold a secret.
     results = [replace(result, excerpt="") for result in row.build.results]
     build = replace(row.build, results=results, symptoms=[])

@@ -30,6 +30,7 @@ from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.status.sides import run_view
 from tollgate.coordinator.storage.archive import Archive, BuildRow
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.appeals.aftermath import is_unsaved
 from tollgate.core.model import Change
 from tollgate.core.requests import not_doomed
 from tollgate.pool.executor import Executor
@@ -39,6 +40,7 @@ from tollgate.pool.roster import MachineSummary
 STORY_BUILDS, STORY_BYTES, BUILDS_AT_ONCE = 100, 2**20, 10
 # A page of events stops short of one of these until the origin has it. A landing takes its own along.
 ENDINGS = ("rejected", "withdrawn", "arrived")
+OF_APPEALS = ("upheld", "lapsed", "overturned", "called_off", "appeal_dropped")
 
 
 @dataclass
@@ -226,9 +228,12 @@ class Queries:
         async with self._guard.confirmed():
             events = await self._archive.events(after, limit)
             ended = {n: each["change"] for n, each in enumerate(events) if each["type"] in ENDINGS}
-            await self._guard.until_endings_saved(ended.values())
-            unsaved = self._engine.state.unsaved
-            shown = events[: next((n for n, id in ended.items() if id in unsaved), None)]
+            revised = {n: each["change"] for n, each in enumerate(events) if each["type"] in OF_APPEALS}
+            await self._guard.until_endings_saved([*ended.values(), *revised.values()])
+            state = self._engine.state
+            hidden = [n for n, id in ended.items() if id in state.unsaved]
+            hidden += (n for n, id in revised.items() if is_unsaved(state, id))
+            shown = events[: min(hidden, default=None)]
             last = shown[-1]["index"] if shown else after
             return EventPage(events=shown, next=last, held_back=len(shown) < len(events))
 

@@ -18,11 +18,12 @@ from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core import records as r
+from tollgate.core.appeals.aftermath import is_unsaved
 from tollgate.core.appeals.apply_appeals import may_be_followed
 from tollgate.core.appeals.model import successor
 from tollgate.core.appeals.pending import lately_upheld
 from tollgate.core.appeals.returns import NO_PULL_REQUEST, ONLY_ONCE, key_in_place_of, require_returnable
-from tollgate.core.model import Change
+from tollgate.core.model import Change, Confirmation
 from tollgate.core.requests import Requests
 from tollgate.forge.bridge import Bridge
 from tollgate.forge.interface import VettedApproval
@@ -53,14 +54,18 @@ class Returns:
     _put_off: dict[int, tuple[float, float]] = field(default_factory=dict)
     _aside: Background = field(default_factory=Background)
     _on_their_way: set[int] = field(default_factory=set)
-    # It has each change that waits for a parent or a check, its pull request, and what that was last told.
-    _layers: set[tuple[int, int, str | None, str]] = field(default_factory=set)
+    # It has each pull request's change that waits for a parent or a check, by what that was last told.
+    _layers: dict[tuple[int, Confirmation, str], Change] = field(default_factory=dict)
+    # The forge hears the news of these once the origin has it.
+    _untold: dict[int, Change] = field(default_factory=dict)
 
     def observe(self, records: Sequence[r.Record]) -> None:
         kinds = (r.Upheld, r.Overturned, r.CalledOff, r.AppealDropped)
         ids = [each.change for each in records if isinstance(each, kinds)]
         ids += filter(None, (each.approval.retry_of for each in records if isinstance(each, r.Approved)))
         self._tell_authors(filter(None, map(self._engine.state.changes.get, ids)))
+        saved = {id for each in records if isinstance(each, r.AftermathsSaved) for id in each.aftermaths}
+        self._tell_authors([self._untold.pop(id) for id in sorted(saved & self._untold.keys())])
 
     def tell_inherited(self) -> None:
         """The last leader may have gone between a confirmation or an overturn and the telling of it."""
@@ -77,19 +82,21 @@ class Returns:
 
     def _tell_authors(self, changes: Iterable[Change]) -> None:
         for change in changes:
-            if self._bridge and change.pull:
+            if self._bridge and is_unsaved(self._engine.state, change.id):
+                self._untold[change.id] = change
+            elif self._bridge and change.pull:
                 self._bridge.follow(change.id, change.pull)
             elif self._bridge:
                 self._bridge.look_at_head(change.commit)
 
-    def _tell_layers(self, bridge: Bridge) -> None:
+    def _tell_layers(self) -> None:
         """Tells the changes that failed for a parent. No record names them when that parent has news."""
         state = self._engine.state
         waiting = (state.changes[id] for id, appeal in state.appeals.items() if not appeal.tree)
-        layers = {(each.id, each.pull, each.confirmation, each.no_return) for each in waiting if each.pull}
-        for id, pull, *_ in layers ^ self._layers:
-            bridge.follow(id, pull)
-        self._layers = {*layers}
+        layers = {(each.id, each.confirmation, each.no_return): each for each in waiting if each.pull}
+        known = self._layers | layers
+        self._tell_authors(known[each] for each in layers.keys() ^ self._layers.keys())
+        self._layers = layers
 
     async def run(self) -> None:
         await race(self._look(), self._aside.run())
@@ -98,7 +105,7 @@ class Returns:
         while True:
             await rest(LOOK_SECONDS)
             if self._bridge:
-                self._tell_layers(self._bridge)
+                self._tell_layers()
             for change in self._due()[: MOST_AT_ONCE - len(self._on_their_way)]:
                 self._on_their_way.add(change.id)
                 self._aside.start(self._serve(change))
@@ -107,7 +114,12 @@ class Returns:
         state, now = self._engine.state, time.monotonic()
         won = state.indexes.won_appeals
         self._put_off = {id: times for id, times in self._put_off.items() if id in won}
-        ready = won - self._on_their_way - (self._bridge.returns.asleep if self._bridge else set())
+        ready = (
+            won
+            - state.untraced
+            - self._on_their_way
+            - (self._bridge.returns.asleep if self._bridge else set())
+        )
         return [state.changes[id] for id in sorted(ready) if self._put_off.get(id, (0, 0))[0] <= now]
 
     async def _serve(self, change: Change) -> None:

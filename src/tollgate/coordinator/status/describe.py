@@ -27,7 +27,8 @@ from tollgate.ci import wording
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.status.progress import current_build, overdue_at, standing, suspicion
 from tollgate.coordinator.storage.archive import BuildRow
-from tollgate.core.appeals.model import RUN_REASONS
+from tollgate.core.appeals.aftermath import as_saved
+from tollgate.core.appeals.model import RUN_REASONS, is_returnable
 from tollgate.core.classes.turns import Turns
 from tollgate.core.explain.explanation import NOT_CHECKED
 from tollgate.core.model import REPLACED_BY_RETRY, Build, Change
@@ -78,7 +79,9 @@ def describe_approval(change: Change) -> ChangeView:
 def describe_change(
     config: Config, gate: GateView, forecast: Forecast, change: Change, now: float
 ) -> ChangeView:
-    view = describe_approval(change)
+    view, has_appeal = describe_approval(change), change.id in gate.state.appeals
+    if saved := as_saved(gate.state, change):
+        change, has_appeal = saved, True
     view.advice = tuple(advice_on(gate.state, change, gate.job_sets.main.jobs)) if change.advice else ()
     if change.id in gate.state.off_main:
         change = replace(change, note=OFF_MAIN)
@@ -92,14 +95,14 @@ def describe_change(
         view.withdrawn_by = change.withdrawn_by
         view.because_of, view.passes_alone = because_of(change), _passes_alone(change)
         view.evidence = _evidence(change)
-        view.awaits_proof = change.confirmation == "pending" and change.id in gate.state.appeals
+        view.awaits_proof = change.confirmation == "pending" and has_appeal
         view.verdict = _verdict(change, awaits_proof=view.awaits_proof)
         view.searching = gate.seeks_partner(change.id)
         view.failed_early = change.failed_early and change.reason in RUN_REASONS
         view.upheld_by, view.lapsed = change.upheld_by, change.lapsed
         view.confirmation = change.confirmation if change.reason in RUN_REASONS else None
         view.overturned_by, view.retried_as = change.overturned_by, change.retried_as
-        view.may_return, view.called_off = gate.state.may_return(change), change.is_called_off
+        view.may_return, view.called_off = has_appeal and is_returnable(change), change.is_called_off
         view.left_for_check = change.left_for_check
         view.no_return = "" if change.retried_as else change.no_return
         return view

@@ -164,9 +164,8 @@ class Sender:
         changes = await queries.for_webhooks(
             [each.change for each in items if each.change and each.event in events]
         )
-        # A restore could undo an ending that the API still shows as queued. All that follows waits for it.
-        hidden = {id for id, change in changes.items() if change.state == "queued"}
-        ready = list(takewhile(lambda item: item.change not in hidden, items))
+        # A restore could undo what the API does not show yet. All that follows waits for it.
+        ready = list(takewhile(lambda item: _is_shown(item, changes.get(item.change)), items))
         notices, done = list[Notice](), 0
         for count, item in enumerate(ready, 1):
             if item.event in events:
@@ -177,7 +176,7 @@ class Sender:
                 self._feed.advance(receiver.name, count - done)
                 await asyncio.sleep(receiver.gap_seconds if notices else 0)
                 notices, done = [], count
-        if hidden:
+        if len(ready) < len(items):
             await asyncio.sleep(RETRY_SECONDS)
 
     def _prefix(self, item: Item) -> str:
@@ -210,3 +209,13 @@ def _subject(item: Item) -> str:
     if not item.pause:
         return str(item.change)
     return f"{item.pause.id}-inherited" if item.is_inherited else str(item.pause.id)
+
+
+def _is_shown(item: Item, change: ChangeView | None) -> bool:
+    if not change:
+        return True
+    if item.event == "confirmed":
+        return change.confirmation != "pending"
+    if item.event == "overturned":
+        return change.confirmation == "overturned"
+    return change.state != "queued"

@@ -10,5 +10,6 @@ Read in this order:
     pending           which verdicts came early, and still await their full proof
     proofs            finishes those proofs
     rebuilds          starts the builds of both
+    aftermath         what the origin is told of each, and `apply_restores` how a restore takes that back
     returns           queues the change again, or says why not
 """

@@ -23,7 +23,7 @@ def open_for(state: State, change: Change, verdict: Build | None, tree: str | No
         return
     if change.state == "withdrawn":
         if not change.is_taken_back:
-            _open(state, change, Appeal(is_won=True))
+            begin(state, change, Appeal(is_won=True))
     elif change.reason == "parent":
         _wait_for_parents(state, change)
     elif change.reason in RUN_REASONS and verdict and tree:
@@ -42,7 +42,7 @@ def open_for(state: State, change: Change, verdict: Build | None, tree: str | No
                 appeal.control_job = state.candidates[verdict.candidate].replaces
                 if change.confirmation == "pending":
                     _keep_builds(state, state.candidates[verdict.candidate], appeal)
-            _open(state, change, appeal)
+            begin(state, change, appeal)
 
 
 def _keep_builds(state: State, suspect: Candidate, appeal: Appeal) -> None:
@@ -71,7 +71,7 @@ def _wait_for_parents(state: State, change: Change) -> None:
             if not followed:
                 state.appeals[id].children.append(change.id)
         appeal.is_won = all(appeal.parents.values())
-        _open(state, change, appeal)
+        begin(state, change, appeal)
 
 
 def settle_child(state: State, change: Change) -> bool:
@@ -101,7 +101,7 @@ def _has_failed_early(change: Change) -> bool:
     )
 
 
-def _open(state: State, change: Change, appeal: Appeal) -> None:
+def begin(state: State, change: Change, appeal: Appeal) -> None:
     state.appeals[change.id] = appeal
     state.indexes.add_appeal(change, appeal)
     if len(state.appeals) > state.thresholds.most_appeals:

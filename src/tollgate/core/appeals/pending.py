@@ -27,8 +27,11 @@ def overdue_at(state: State, id: int) -> float:
 
 
 def lapses_at(state: State, id: int) -> float:
-    """When a pending verdict's day for its proof is over. Each failed control begins that day anew."""
-    since = max(state.changes[id].ended_at or 0, state.appeals[id].control_failed_at)
+    """When a pending verdict's day for its proof is over. Each failed control begins that day anew.
+
+    So does a restore, which loses the proof's builds.
+    """
+    since = max(state.changes[id].ended_at or 0, state.appeals[id].control_failed_at, state.restored_at)
     return since + state.thresholds.pending_seconds
 
 

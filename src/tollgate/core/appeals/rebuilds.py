@@ -189,7 +189,9 @@ class Rebuilds:
     def _adopt(self, id: int, appeal: Appeal) -> None:
         state = self._state
         self._scheduled[id] = 0
-        heapq.heappush(self._deadlines, (appeal.rounds[-1] + state.thresholds.appeal_grace_seconds, id))
+        # However late a restore comes, the last round has yet to run.
+        last_due = max(appeal.rounds[-1], state.restored_at)
+        heapq.heappush(self._deadlines, (last_due + state.thresholds.appeal_grace_seconds, id))
         if not state.can_run(appeal.job):
             self._outdated.append(id)
         if id not in self._live and (suspect := state.candidates.get(appeal.suspect or 0)):

@@ -45,8 +45,10 @@ def mark_failed(state: State, change: Change, verdict: Rejection | r.Rejected, m
         change.confirmation, change.failed_early = "pending", True
 
 
-def foreseen_endings(state: State, landing: Landing, commits: Sequence[str], now: float) -> Iterator[Change]:
-    """How a landing's changes will have ended once it is confirmed, in the queue's order.
+def foreseen_endings(
+    state: State, landing: Landing, commits: Sequence[str], now: float
+) -> Iterator[tuple[Change, Appeal | None]]:
+    """How a landing's changes will have ended once it is confirmed, in the queue's order, and their appeals.
 
     `commits` has one for each step.
     """
@@ -55,7 +57,7 @@ def foreseen_endings(state: State, landing: Landing, commits: Sequence[str], now
     landed, made = set[str](), iter(commits)
     for part in landing.parts:
         if isinstance(part, Rejection):
-            yield _foresee_failure(then, part, landed, now)
+            yield _foresee_failure(then, part, landed, now), then.appeals.get(part.change)
             continue
         then.main = next(made)
         for id in part.changes:
@@ -64,7 +66,7 @@ def foreseen_endings(state: State, landing: Landing, commits: Sequence[str], now
             mark_merged(then, change, part, then.main)
             then.queue.remove(id)
             landed.update(change.covers)
-            yield change
+            yield change, None
 
 
 def _foresee_failure(then: State, rejection: Rejection, landed: set[str], now: float) -> Change:
@@ -74,7 +76,10 @@ def _foresee_failure(then: State, rejection: Rejection, landed: set[str], now: f
     # `apply` does the rest with the state's other tables, which are not copied here.
     merged = {id for id in change.needs if id in then.changes and then.changes[id].merged_as}
     change.needs = tuple(id for id in change.needs if id not in merged)
-    if change.reason in RUN_REASONS or (change.reason == "parent" and settle_child(then, change)):
-        then.appeals[change.id] = Appeal()
+    if change.reason in RUN_REASONS:
+        failed = then.candidates[then.builds[rejection.build].candidate]
+        then.appeals[change.id] = Appeal(patience=failed.patience, control_job=failed.replaces)
+    elif change.reason == "parent" and settle_child(then, change):
+        then.appeals[change.id] = Appeal(parents={id: then.changes[id].retried_as for id in change.needs})
     change.because_of, change.evidence = explanation(then, change, change.because_of, change.evidence)
     return change

@@ -267,8 +267,8 @@ class Pauses:
         return with_others(self.in_words(pause), [each for each in self._state.pauses if each is not pause])
 
     def in_words(self, pause: Pause) -> str:
-        if pause.kind == "restored" and self._state.untraced:
-            untraced = UNTRACED.format(ids=listed(sorted(self._state.untraced)), flag=self._gate_flag)
+        if pause.kind == "restored" and (unconfirmed := self._state.that_may_land(self._state.untraced)):
+            untraced = UNTRACED.format(ids=listed(unconfirmed), flag=self._gate_flag)
             return f"{pause_in_words(pause)} {untraced}"
         return pause_in_words(pause, self.branch)
 

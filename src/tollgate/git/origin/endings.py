@@ -9,8 +9,10 @@ from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
-from tollgate.core.model import Ending
+from tollgate.core.model import Aftermath, Ending
+from tollgate.core.quarantine.model import Listing
 from tollgate.git.command import Run
 from tollgate.git.objects import Objects
 from tollgate.migrate.endings import decode_endings
@@ -22,8 +24,19 @@ COMMITS_AT_ONCE = 1000
 
 def write_endings(objects: Objects, parent: str | None, endings: Sequence[Ending]) -> str:
     highest = max(ending.change.id for ending in endings)
-    message = f"{_SUBJECT}{highest}\n\n{msgspec.json.encode(endings).decode()}\n"
+    message = f"{_SUBJECT}{highest}\n\n{msgspec.json.encode(_with_each_list_once(endings)).decode()}\n"
     return objects.write_commit(None, [parent] if parent else [], message)
+
+
+def _with_each_list_once(endings: Sequence[Ending]) -> list[Ending]:
+    """A quarantine list may be large, and most verdicts of one push have the same."""
+    bearers = {each.build.quarantine: each for each in endings if each.build and each.listing}
+    return [
+        replace(each, listing={})
+        if each.build and bearers.get(each.build.quarantine, each) is not each
+        else each
+        for each in endings
+    ]
 
 
 async def read_endings(git: Run, newest: str, lowest_id: int, after: str = "") -> list[Ending]:
@@ -31,10 +44,17 @@ async def read_endings(git: Run, newest: str, lowest_id: int, after: str = "") -
 
     It leaves out the commit `after` and those before it, if the mirror has that.
     """
-    endings: dict[int, Ending] = {}
+    endings, lists = dict[int, Ending](), dict[str, Listing]()
     async for body in _bodies(git, newest, lowest_id, after):
-        endings |= {ending.change.id: ending for ending in decode_endings(body)}
-    return [endings[id] for id in sorted(endings) if id >= lowest_id]
+        decoded = decode_endings(body)
+        lists |= {each.build.quarantine: each.listing for each in decoded if each.build and each.listing}
+        endings |= {each.change.id: replace(each, listing={}) if each.listing else each for each in decoded}
+    return [_with_list(endings[id], lists) for id in sorted(endings) if id >= lowest_id]
+
+
+def _with_list(ending: Ending, lists: dict[str, Listing]) -> Ending:
+    listing = ending.build and lists.get(ending.build.quarantine)
+    return replace(ending, listing=listing) if listing else ending
 
 
 class _Change(Struct):
@@ -43,13 +63,19 @@ class _Change(Struct):
 
 class _Ended(Struct):
     change: _Change
+    aftermath: Aftermath | None = None
 
 
-async def ended_ids(git: Run, newest: str | None) -> set[int]:
+async def ended_changes(git: Run, newest: str | None) -> dict[int, Aftermath | None]:
+    """Returns the id of each change that has an ending, with its last aftermath if its appeal is open."""
     decoder = msgspec.json.Decoder(list[_Ended])
     if not newest:
-        return set()
-    return {each.change.id async for body in _bodies(git, newest, 1) for each in decoder.decode(body)}
+        return {}
+    return {
+        each.change.id: each.aftermath if each.aftermath and each.aftermath.appeal else None
+        async for body in _bodies(git, newest, 1)
+        for each in decoder.decode(body)
+    }
 
 
 async def _bodies(git: Run, newest: str, lowest_id: int, after: str = "") -> AsyncIterator[bytes]:

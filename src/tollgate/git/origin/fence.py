@@ -72,7 +72,7 @@ class AdminCommands(Struct, frozen=True, omit_defaults=True):
     drained: tuple[str, ...] = ()
     # These make up the front of the queue, in order.
     promoted: tuple[Promotion, ...] = ()
-    # An admin has yet to confirm these queued changes after a restore.
+    # An admin has yet to confirm these changes after a restore.
     untraced: tuple[int, ...] = ()
     # Each commit that a forced push took off main has the first change that was approved after that.
     forced_off: dict[str, int] = {}
