@@ -82,6 +82,7 @@ A "target" or an "aim" is a figure that the project set out to reach, and "the f
 ## Choosing tests and jobs
 
 - [three-kinds-of-job](three-kinds-of-job.md): Every file by default, two keys, and no debts. *Current.*
+- [second-run](second-run.md): A job that declares no kind, and reads its diff, must also pass on the true base. *Current.*
 - [every-file](every-file.md): A base that shows every file and keeps its contents. *Current.*
 - [jobs-by-paths](jobs-by-paths.md): Which jobs a build runs, and jobs that do not vote. *Current.*
 - [jobs-from-main](jobs-from-main.md): How an edit of the jobs file passes both sets of jobs, and holds nobody up. *Current.*

@@ -136,14 +136,17 @@ class Job(Section, frozen=True, kw_only=True):
     # A sealed job has its own network, temporary folders and home. Any other runs alone on its host. Unset
     # means true, but a gate that an earlier release has led waits until each job says which.
     sealed: bool | None = None
-    # A job that declares neither of these two gets a diff that shows every file, so that no choice of tests
-    # can hide a failure. See journal/three-kinds-of-job.md for both.
+    # A job that declares none of these three gets a diff that shows every file, so that no choice of tests
+    # can hide a failure. If it reads that, it must also pass on the true one. See journal/second-run.md.
     # Every build runs every test, with no selection and no cached results. The job then gets a real base.
     # It is off since a job that does select could land a broken change. Turn it on wherever it is true.
     runs_all_tests: bool = False
     # It runs every test that its diff can affect, so it gets a real base and runs far fewer. It is off since
     # a choice by file names would land a broken change. Turn it on only if it follows dependencies.
     selects_tests: bool = False
+    # It is run only on the diff that shows every file, which saves the second run. It is off since a rule
+    # such as "add a news file" then always passes. Turn it on if the diff only chooses the tests.
+    sees_every_file: bool = False
     # A shard whose worker is lost runs again alone. That saves a tenth of the worker time if builds span many
     # machines that are preempted. It is off since a job that splits its tests anew on each run could then
     # skip some, and pass. Turn it on if a shard's tests depend only on its number and the checkout. See
@@ -250,9 +253,11 @@ class Ci(Section, frozen=True, kw_only=True):
     cancel_command: Annotated[str, form(r"\S", "a shell command")] | None = None
     # A host may start no runs for the branches past a limit of its own.
     branches_per_push: Annotated[int, Meta(ge=1, le=1000)] = 20
-    # These mean what they do for a job, and are off for the same reasons. Each speaks for all of the checks.
+    # These mean what they do for a job, and each speaks for all of the checks. A file must set one, since the
+    # gate can't see whether a CI reads its diff.
     runs_all_tests: bool = False
     selects_tests: bool = False
+    sees_every_file: bool = False
 
     def __post_init__(self) -> None:
         _check_kind(self)
@@ -271,9 +276,17 @@ def is_undeclared(tester: Job | Ci) -> bool:
     return not (tester.runs_all_tests or tester.selects_tests)
 
 
+def _in_words(tester: Job | Ci) -> str:
+    return f"job {tester.name}" if isinstance(tester, Job) else "[ci]"
+
+
+def declared_kinds(tester: Job | Ci) -> list[str]:
+    return [key for key in ("runs_all_tests", "selects_tests", "sees_every_file") if getattr(tester, key)]
+
+
 def _check_kind(tester: Job | Ci) -> None:
-    if tester.runs_all_tests and tester.selects_tests:
-        raise ValueError("runs_all_tests and selects_tests can't both be true: keep the one that is")
+    if len(kinds := declared_kinds(tester)) > 1:
+        raise ValueError(f"{kinds[0]} and {kinds[1]} can't both be true: keep the one that is")
 
 
 class Checkout(Section, frozen=True, kw_only=True):
@@ -805,8 +818,11 @@ class Config(Section, frozen=True, kw_only=True):
     @property
     def undeclared(self) -> list[str]:
         """What declares no kind, as a sentence would name it."""
-        found = filter(is_undeclared, self._testers)
-        return [f"job {each.name}" if isinstance(each, Job) else "[ci]" for each in found]
+        return [_in_words(each) for each in self._testers if not declared_kinds(each)]
+
+    @property
+    def seeing_every_file(self) -> list[str]:
+        return [_in_words(each) for each in self._testers if is_undeclared(each)]
 
     @property
     def _testers(self) -> tuple[Job | Ci, ...]:
