@@ -22,17 +22,18 @@ async def test_a_conflict_names_its_rival_whether_that_was_queued_or_had_landed(
 
 async def test_once_the_allowance_is_spent_no_merge_waits_for_the_search(site, monkeypatch):
     monkeypatch.setattr(rivals, "ALLOWED_SECONDS", -math.inf)
-    may_search, find = asyncio.Event(), ConflictFinder.find
+    may_search, find = asyncio.Event(), ConflictFinder.find_first
 
     async def slow_find(*arguments):
         await may_search.wait()
         return await find(*arguments)
 
     monkeypatch.setattr(ConflictFinder, "find", slow_find)
+    monkeypatch.setattr(ConflictFinder, "find_first", slow_find)
     leader, host = await site.elect(), site.host
-    edits = (("line 3", "first"), ("line 3", "second"), ("line 15", "harmless"))
+    edits = (("line 18", "a"), ("line 3", "first"), ("line 9", "b"), ("line 3", "second"), ("line 15", "c"))
     commits = [host.commit(host.first, {"src/lines.txt": LINES.replace(*each)}) for each in edits]
-    rival, loser, behind = [await site.approve(commit) for commit in commits]
+    _, rival, _, loser, behind = [await site.approve(commit) for commit in commits]
     assert (await site.verdict(behind.id)).state == "merged"
     engine = leader.leader.engine
     assert loser.id not in engine.submit(lambda gate, _: gate.archivable(10)).changes

@@ -6,6 +6,7 @@ from tests.coordinator.test_owners import person
 from tests.coordinator.test_what_is_approved import drain, held, stack, withdraw  # noqa: F401
 from tollgate.api.schemas import RetryRequest
 from tollgate.base.errors import Conflict
+from tollgate.coordinator.history.catalog import Catalog
 from tollgate.coordinator.service.commands import THE_GATE
 from tollgate.core.model import REPLACED_BY_RETRY
 
@@ -126,3 +127,24 @@ async def test_a_grandchild_that_is_queued_ahead_of_the_child_is_replaced_too(pa
     await withdraw(paused, parent)
     await retry(paused, parent)
     assert await landed(paused) == "ABC"
+
+
+@pytest.mark.parametrize("is_a_stack", [False, True])
+async def test_a_large_retry_waits_for_the_catalog_no_more_often_than_a_small_one(
+    paused, monkeypatch, is_a_stack
+):
+    """On a busy leader each wait takes so long that a thousand outlast the request."""
+    reads, read = [], Catalog.read
+    monkeypatch.setattr(Catalog, "read", lambda *given: reads.append(given) or read(*given))
+
+    async def reads_for(names):
+        if is_a_stack:
+            ended = (await stack(paused, names))[:1]
+        else:
+            ended = [await paused.approve(paused.host.change(name)) for name in names]
+        await withdraw(paused, *ended)
+        reads.clear()
+        assert len((await retry(paused, *ended)).changes) == len(names)
+        return len(reads)
+
+    assert await reads_for("ABC") >= await reads_for("DEFGHIJKLMNOPQ")

@@ -1,14 +1,18 @@
-"""Approves ended changes again, each with the rest of the stack that failed with it."""
+"""Approves ended changes again, each with the rest of the stack that failed with it.
+
+Each wait takes long on a busy leader. So it reads about many changes at once, and then goes through them.
+"""
 
 import asyncio
 import graphlib
 import math
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from typing import NamedTuple
 
 from tollgate.api.schemas import MOST_RETRIED, ApprovalRequest, ChangeView, Retried, RetryRequest
 from tollgate.base.errors import ClassFull, Conflict, NotFound, TollgateError, Unavailable
 from tollgate.coordinator.approvals.applicants import Renewal
+from tollgate.coordinator.approvals.past_changes import PastChanges
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.explain.id_lists import listed
@@ -16,6 +20,7 @@ from tollgate.core.model import REPLACED_BY_RETRY, REVERT_KEY_PREFIX, Change, fe
 from tollgate.core.requests import not_doomed
 from tollgate.core.state import State
 from tollgate.git.mirror.lost import Lost
+from tollgate.runtime.turns import Turns
 
 
 class Reapproval(NamedTuple):
@@ -31,14 +36,6 @@ class Reapproval(NamedTuple):
 Approve = Callable[[Reapproval], Awaitable[tuple[ChangeView, bool]]]
 # Why the caller may not retry that change, if so.
 Objection = Callable[[Change], Awaitable[TollgateError | None]]
-
-
-async def latest_approval(change: Change, state: State, archive: Archive, history: HistoryQueries) -> Change:
-    """Returns the latest change of the same commit."""
-    if queued := state.change_of(change.commit):
-        return queued
-    later = [id for id in (await history.attempts(change.commit)).ids if id > change.id]
-    return [change, *await archive.changes(later[-1:])][-1]
 
 
 def still_approved(change: Change, merged_in: Mapping[str, int], lost: Lost) -> frozenset[str]:
@@ -76,25 +73,28 @@ class Retry:
     ) -> None:
         self._forced_off = forced_off
         self._request, self._state, self._archive, self._history = request, state, archive, history
+        self._past, self._turns = PastChanges(state, archive, history), Turns()
         # By commit: what is to be approved again, and the changes that this made.
         self._chosen: dict[str, Change] = {}
         self._made: dict[str, ChangeView] = {}
         self._refusals: list[TollgateError] = []
-        self._read: dict[int, Change] = {}
+        # It says of a queued change whether it may land.
+        self._may_land: dict[int, bool] = {}
         # By commit: the change that is to bring it into main, as far as that is known.
         self._bringers: dict[str, int] = {}
         self._earlier: dict[str, Change] = {}
 
     async def choose(self, objection: Objection) -> None:
         """Raises if a change that was named can't be retried. Nothing has been approved by then."""
-        named = await self._changes(ids := sorted(self._request.changes))
-        if unknown := set(ids) - self._read.keys():
+        named = await self._past.changes(ids := sorted(self._request.changes))
+        if unknown := set(ids) - {each.id for each in named}:
             raise NotFound(f"there is no change {min(unknown)}")
-        await self._history.require_changes_from(min(ids))
+        await self._past.catch_up(min(ids))
+        await self._past.read_around(named)
         for change in named:
             if change.is_queued:
                 raise Conflict(f"change {change.id} has not ended: it is still queued")
-            latest = await self._latest(change)
+            latest = await self._past.latest(change)
             if not self._is_ours(latest) and (merged := await self._merged_in(change)):
                 if merged in self._state.off_main:
                     raise Conflict(
@@ -110,6 +110,7 @@ class Retry:
                 raise refusal
         if not self._request.alone:
             await self._add_children(objection)
+        await self._past.read_around(self._chosen.values())
         self._earlier = await self._archive.by_keys(list(map(self._key, self._chosen.values())))
         self._bringers |= {change.commit: change.id for change in self._earlier.values()}
 
@@ -117,7 +118,7 @@ class Retry:
         """After `choose`: the later approvals of those commits that someone has withdrawn."""
         earlier = self._earlier
         latest = [
-            await self._latest(each) for each in self._chosen.values() if self._key(each) not in earlier
+            await self._past.latest(each) for each in self._chosen.values() if self._key(each) not in earlier
         ]
         withdrawn = (each for each in latest if each.is_taken_back and not fell_with_parent(each))
         return [each.id for each in withdrawn if each.id not in self._request.changes]
@@ -131,8 +132,11 @@ class Retry:
         landed = await self._history.merged_in({c for change in self._chosen.values() for c in change.covers})
         lost = await self._forced_off(min(change.id for change in self._chosen.values()))
         doomed, withdrawn = set[str](), await self._withdrawn_inside()
+        # An earlier copy of this request has made these, so nothing need wait for their ids.
+        known = {each.commit for each in self._earlier.values()}
         for change in await self._parents_first():
-            latest = await self._latest(change)
+            await self._turns.take()
+            latest = await self._past.latest(change)
             if latest.is_queued and not self._is_ours(latest) and not await self._is_met(latest):
                 doomed.add(change.commit)
                 why = f"it is queued as change {latest.id}, which is bound to fail for its parent"
@@ -152,7 +156,7 @@ class Retry:
                 continue
             parents = await self._after(change)
             awaited = {*(parent.commit for parent in parents), *(change.covers if vetted else ())}
-            if not awaited.isdisjoint(wave):
+            if not (awaited - known).isdisjoint(wave):
                 await self._send(wave, approve)
             try:
                 request = await self._approval(change, *parents)
@@ -170,7 +174,8 @@ class Retry:
     async def _withdrawn_inside(self) -> dict[str, int]:
         """By commit, the withdrawn changes that the chosen ones would bring back without being asked to."""
         inside = {commit for each in self._chosen.values() for commit in each.covers} - self._chosen.keys()
-        withdrawn = await self._changes([*(await self._archive.withdrawals(inside)).values()])
+        withdrawn = await self._past.changes([*(await self._archive.withdrawals(inside)).values()])
+        await self._past.read_around(withdrawn)
         return {
             each.commit: each.id
             for each in withdrawn
@@ -189,9 +194,12 @@ class Retry:
         queued = list(map(state.changes.__getitem__, state.queue))
         may_land = {each.id for each in not_doomed(state, queued)}
         renewed = {commit for commit, each in self._made.items() if each.id in may_land}
-        children, refusals = list[int](), list[str]()
-        for child in (each for each in queued if each.id < first_made and each.id not in may_land):
-            parents = await self._changes(child.needs)
+        children, refusals = set[int](), list[str]()
+        stranded = [each for each in queued if each.id < first_made and each.id not in may_land]
+        await self._past.read_around(stranded)
+        for child in stranded:
+            await self._turns.take()
+            parents = await self._past.changes(child.needs)
             if renewed.isdisjoint(each.commit for each in parents):
                 continue
             if not all([await self._is_met(each) for each in parents if each.id not in children]):
@@ -200,23 +208,18 @@ class Retry:
                 refusals.append(f"change {child.id} will fail, since it is ahead of its parent: {refusal}")
             elif len(renewed) < MOST_RETRIED:
                 renewed.add(child.commit)
-                children.append(child.id)
-        return children, refusals
-
-    async def _changes(self, ids: Sequence[int]) -> list[Change]:
-        """Each member of a stack needs all those below it, so each is read only once."""
-        unread = await self._archive.changes([id for id in ids if id not in self._read])
-        self._read |= {change.id: change for change in unread}
-        return [self._read[id] for id in ids if id in self._read]
+                children.add(child.id)
+        return [each.id for each in stranded if each.id in children], refusals
 
     async def _after(self, change: Change) -> list[Change]:
-        return await self._changes([change.after] if change.after else [])
+        return await self._past.changes([change.after] if change.after else [])
 
     async def _parents_first(self) -> list[Change]:
         order = graphlib.TopologicalSorter[str]()
         for change in sorted(self._chosen.values(), key=lambda each: each.id):
             below = {*change.covers, *(parent.commit for parent in await self._after(change))}
             order.add(change.commit, *below.intersection(self._chosen) - {change.commit})
+            await self._turns.take()
         try:
             return [self._chosen[commit] for commit in order.static_order()]
         except graphlib.CycleError:
@@ -224,10 +227,7 @@ class Retry:
 
     async def _add_parents(self) -> None:
         waiting, seen = list(self._chosen.values()), set[int]()
-        for child in waiting:
-            if await self._unmet_parents(child):
-                # One may have left the queue by merging, since the history was brought up to date.
-                await self._history.require_changes_from(min(self._request.changes))
+        async for child in self._one_by_one(waiting, self._read_parents):
             for parent in await self._unmet_parents(child):
                 if parent.is_taken_back and not fell_with_parent(parent):
                     raise Conflict(
@@ -241,10 +241,37 @@ class Retry:
                     )
                 self._choose(parent, waiting)
             # An earlier copy of this request may have got no further, and left that parent's other children.
-            for parent in await self._changes([id for id in child.needs if id not in seen]):
+            for parent in await self._past.changes([id for id in child.needs if id not in seen]):
                 seen.add(parent.id)
-                if parent.commit not in self._chosen and self._is_ours(await self._latest(parent)):
+                if parent.commit not in self._chosen and self._is_ours(await self._past.latest(parent)):
                     self._choose(parent, waiting)
+
+    async def _read_parents(self, children: list[Change]) -> None:
+        await self._past.read_around(children)
+        for child in children:
+            await self._turns.take()
+            if await self._unmet_parents(child):
+                # One may have left the queue by merging, since the history was brought up to date.
+                await self._past.catch_up(min(self._request.changes))
+                await self._past.read_around(children)
+                return
+
+    async def _read_children(self, parents: list[Change]) -> None:
+        await self._past.read_around(parents)
+        ids = {id for each in parents for id in (await self._past.attempts(each.commit)).children}
+        await self._past.read_around(await self._past.changes(sorted(ids)))
+
+    async def _one_by_one(
+        self, waiting: list[Change], read: Callable[[list[Change]], Awaitable[None]]
+    ) -> AsyncIterator[Change]:
+        """Goes through a list that grows meanwhile. It calls `read` once for each generation."""
+        done = 0
+        while generation := waiting[done:]:
+            done = len(waiting)
+            await read(generation)
+            for change in generation:
+                await self._turns.take()
+                yield change
 
     async def _add_children(self, objection: Objection) -> None:
         waiting, seen = list(self._chosen.values()), set[int]()
@@ -252,11 +279,12 @@ class Retry:
         # A child that came after an earlier copy of this request, or that fell with its answer, is not meant.
         first_made = min((each.id for key, each in earlier.items() if each.key == key), default=math.inf)
         answered = {each.id for each in earlier.values()}
-        for parent in waiting:
-            children = (await self._history.attempts(parent.commit)).children
+        async for parent in self._one_by_one(waiting, self._read_children):
+            children = (await self._past.attempts(parent.commit)).children
             ids = sorted({id for id in children if id < first_made} - seen)
-            for child in await self._changes(ids):
-                latest = await self._latest(child)
+            for child in await self._past.changes(ids):
+                await self._turns.take()
+                latest = await self._past.latest(child)
                 # Its latest approval may have other terms, such as an `after`.
                 last = child if self._is_ours(latest) else latest
                 orphaned = fell_with_parent(latest) and not await self._is_met(child)
@@ -281,30 +309,36 @@ class Retry:
         waiting.append(change)
 
     async def _unmet_parents(self, child: Change) -> list[Change]:
-        parents = await self._changes(child.needs)
+        parents = await self._past.changes(child.needs)
         missing = [
             each for each in parents if each.commit not in self._chosen and not await self._is_met(each)
         ]
-        return [await self._latest(each) for each in missing]
-
-    async def _latest(self, change: Change) -> Change:
-        return await latest_approval(change, self._state, self._archive, self._history)
+        return [await self._past.latest(each) for each in missing]
 
     async def _merged_in(self, change: Change) -> int | None:
         """An earlier change does not count: main had lost the commit again, or this one would not exist."""
         if change.has_merged:
             return change.id
-        merged_in = (await self._history.attempts(change.commit)).merged_in
+        merged_in = (await self._past.attempts(change.commit)).merged_in
         return next((id for id in merged_in if id > change.id), None)
 
     async def _is_met(self, change: Change) -> bool:
         """Whether its commit has merged or may yet land, by itself or inside another change."""
         if change.commit not in self._bringers:
-            holders = map(self._state.changes.__getitem__, self._state.holders.get(change.commit, ()))
-            if not (bringing := not_doomed(self._state, holders)):
+            if not (bringing := self._bringing(change.commit)):
                 return bool(await self._merged_in(change))
             self._bringers[change.commit] = min(bringing, key=lambda each: each.place).id
         return True
+
+    def _bringing(self, commit: str) -> list[Change]:
+        """The queued changes that hold the commit and may land. A stack is gone through only once."""
+        state = self._state
+        holders = [state.changes[id] for id in state.holders.get(commit, ())]
+        if unknown := [each for each in holders if each.id not in self._may_land]:
+            stacks = state.with_parents(*unknown)
+            self._may_land |= {each.id: False for each in stacks}
+            self._may_land |= {each.id: True for each in not_doomed(state, stacks)}
+        return [each for each in holders if self._may_land[each.id]]
 
     def _key(self, change: Change) -> str:
         return f"retry-{self._request.key}-{change.commit}"

@@ -5,7 +5,7 @@ import itertools
 
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict, NotFound
-from tollgate.coordinator.approvals.retry import latest_approval
+from tollgate.coordinator.approvals.past_changes import PastChanges
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.archive import Archive
@@ -75,7 +75,7 @@ class Reverts:
             if not (made := (await self._archive.by_keys([key := _key(change, attempt)])).get(key)):
                 break
             await self._history.require_changes_from(made.id)
-            reverts.append(await latest_approval(made, self._state, self._archive, self._history))
+            reverts.append(await PastChanges(self._state, self._archive, self._history).latest(made))
         return reverts
 
     async def _in_force(self, reverts: list[Change], main: Main) -> Change | None:

@@ -2,8 +2,8 @@
 
 import json
 import sqlite3
-from collections.abc import Callable, Sequence, Set
-from typing import NamedTuple, TypeVar
+from collections.abc import Callable, Collection, Iterable, Sequence, Set
+from typing import Any, NamedTuple, TypeVar
 
 from tollgate.api.schemas import Delay, Flakes, Report
 from tollgate.base.errors import Unavailable
@@ -28,6 +28,18 @@ class Attempts(NamedTuple):
     merged_in: list[int]
     # The changes that failed because one of `ids` did not land.
     children: list[int]
+
+
+def _about(db: sqlite3.Connection, commits: Iterable[str], query: str) -> list[list[Any]]:
+    """Runs a query that finds their digits in `asked`, and makes a JSON array named `row` of each result.
+
+    All come as one value, since each row would wait for the interpreter's lock, which a busy loop holds.
+    """
+    whole = (
+        f"WITH asked AS (SELECT value FROM json_each(?)) SELECT json_group_array(json(row)) FROM ({query})"
+    )
+    (rows,) = db.execute(whole, [json.dumps([commit[:DIGITS] for commit in commits])]).fetchone()
+    return list(json.loads(rows))
 
 
 class HistoryQueries:
@@ -72,37 +84,43 @@ class HistoryQueries:
         """Leaves out a commit with no ending. A catalog that is still being built lacks the oldest."""
         await self._indexer.refresh("endings", timeout_seconds=CATCH_UP_SECONDS)
         last = (
-            "SELECT max(id) FROM commits JOIN endings ON id = change"
-            " WHERE tip = digits AND digits IN (SELECT value FROM json_each(?)) GROUP BY digits"
+            "SELECT json_array(max(id)) AS row FROM commits JOIN endings ON id = change"
+            " WHERE tip = digits AND digits IN asked GROUP BY digits"
         )
-        asked = json.dumps([commit[:DIGITS] for commit in commits])
-        return await self._read(lambda db: [id for (id,) in db.execute(last, [asked])])
+        return await self._read(lambda db: [id for (id,) in _about(db, commits, last)])
 
-    async def attempts(self, commit: str) -> Attempts:
-        def query(db: sqlite3.Connection) -> Attempts:
-            covering = (
-                "SELECT id, tip = digits, state FROM commits JOIN endings ON id = change WHERE digits = ?"
-            )
-            rows = sorted(db.execute(covering, [commit[:DIGITS]]))
-            ids = [id for id, is_tip, _ in rows if is_tip]
-            children = db.execute(f"SELECT change FROM children WHERE parent IN ({','.join(map(str, ids))})")
-            merged_in = [id for id, _, state in rows if state == "merged"]
-            return Attempts(ids, merged_in, [id for (id,) in children])
+    async def attempts(self, commits: Collection[str]) -> dict[str, Attempts]:
+        covering = (
+            "SELECT json_array(digits, id, tip = digits, state) AS row FROM commits"
+            " JOIN endings ON id = change WHERE digits IN asked AND (tip = digits OR state = 'merged')"
+        )
+        orphans = (
+            "SELECT json_array(digits, children.change) AS row FROM commits"
+            " JOIN endings ON id = commits.change JOIN children ON parent = id"
+            " WHERE digits IN asked AND tip = digits"
+        )
+
+        def query(db: sqlite3.Connection) -> dict[str, Attempts]:
+            found = {commit[:DIGITS]: Attempts([], [], []) for commit in commits}
+            for digits, id, is_tip, state in sorted(_about(db, commits, covering)):
+                if is_tip:
+                    found[digits].ids.append(id)
+                if state == "merged":
+                    found[digits].merged_in.append(id)
+            for digits, id in _about(db, commits, orphans):
+                found[digits].children.append(id)
+            return {commit: found[commit[:DIGITS]] for commit in commits}
 
         return await self._read(query)
 
     async def merged_in(self, commits: Set[str]) -> dict[str, int]:
         """For those that a merged change covered: the last such change."""
-
-        def query(db: sqlite3.Connection) -> dict[str, int]:
-            covered = (
-                "SELECT digits, max(id) FROM commits JOIN endings ON id = change"
-                " WHERE state = 'merged' AND digits IN (SELECT value FROM json_each(?)) GROUP BY digits"
-            )
-            found = dict(db.execute(covered, [json.dumps([c[:DIGITS] for c in commits])]))
-            return {commit: found[commit[:DIGITS]] for commit in commits if commit[:DIGITS] in found}
-
-        return await self._read(query)
+        covered = (
+            "SELECT json_array(digits, max(id)) AS row FROM commits JOIN endings ON id = change"
+            " WHERE state = 'merged' AND digits IN asked GROUP BY digits"
+        )
+        found = await self._read(lambda db: dict(_about(db, commits, covered)))
+        return {commit: found[commit[:DIGITS]] for commit in commits if commit[:DIGITS] in found}
 
     async def _read(self, query: Callable[[sqlite3.Connection], T]) -> T:
         try:

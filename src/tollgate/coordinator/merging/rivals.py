@@ -86,11 +86,13 @@ class Rivals:
             await self._has_put_off.wait()
             await asyncio.sleep(LOOK_SECONDS)
             for id in [each for each in self._put_off if not self._state.is_queued(each)]:
-                rivals = tuple[int, ...]()
+                rivals, began = tuple[int, ...](), time.monotonic()
                 with contextlib.suppress(Unavailable), self._engine.faults.contained("naming a rival"):
                     rivals = await self._after_verdict(id)
                 del self._put_off[id]
                 self._engine.submit(Gate.rivals_found, id, rivals)
+                # The chain's merges use the same processes of git.
+                await asyncio.sleep(time.monotonic() - began)
             if not self._put_off:
                 self._has_put_off.clear()
 
@@ -104,5 +106,4 @@ class Rivals:
             return ()
         history = await self._mirror.squashes.history_of(change.failed_on, self._main().history)
         onto = self._merger.start_from(history)
-        main = Main(change.failed_on, onto.tree, history)
-        return await self._finder.find(change, candidate.conflicts, onto, main, ())
+        return await self._finder.find_first(change.commit, candidate.conflicts, onto, change.failed_on)

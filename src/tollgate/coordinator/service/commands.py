@@ -66,7 +66,7 @@ class Owners:
             return True
         # A retry is a new change, of a commit that others have approved.
         await self._history.require_changes_from(1)
-        ids = (await self._history.attempts(change.commit)).ids
+        ids = (await self._history.attempts([change.commit]))[change.commit].ids
         earlier = await self._archive.changes([id for id in ids if id < change.id])
         return any(names & approvers_of(each) for each in earlier)
 

@@ -71,6 +71,26 @@ class ConflictFinder:
                         await self._among_landed(found, change.commit, paths, onto, main)
         return tuple(sorted(found)[:MOST_RIVALS])
 
+    async def find_first(
+        self, commit: str, conflicts: Sequence[str], onto: Merged, main: str
+    ) -> tuple[int, ...]:
+        """The rivals in the landing with which the conflict began. It halves, so it is quick among many."""
+        landed = (await landings(self._mirror, main, commit, conflicts))[::-1]
+        first, end = 0, len(landed)
+        while first < end:
+            if await self._clash(landed[middle := (first + end) // 2].commit, commit, onto):
+                end = middle
+            else:
+                first = middle + 1
+        found, approved = list[int](), [other.commit for each in landed[:first] for other in each.changes]
+        for landing in landed[first : first + 1]:
+            before = self._mirror.objects.parents_of(landing.commit)[0]
+            for other in landing.changes:
+                if await self._is_landed_rival(other, [before, *approved], commit, onto):
+                    found.append(other.id)
+                approved.append(other.commit)
+        return tuple(found[:MOST_RIVALS])
+
     async def _among_queued(
         self,
         found: set[int],
@@ -100,12 +120,17 @@ class ConflictFinder:
             before = self._mirror.objects.parents_of(landing.commit)[0]
             for other in reversed(landing.changes):
                 approved.pop()
-                is_rival = await self._is_rival(other.commit, [before, *approved], commit, onto)
-                if is_rival and await self._on_record([other]):
+                if await self._is_landed_rival(other, [before, *approved], commit, onto):
                     found.add(other.id)
             # Whatever clashed earlier has been undone.
             if not await self._clash(before, commit, onto):
                 return
+
+    async def _is_landed_rival(
+        self, other: LandedChange, earlier: Sequence[str], commit: str, onto: Merged
+    ) -> bool:
+        is_rival = await self._is_rival(other.commit, earlier, commit, onto)
+        return is_rival and bool(await self._on_record([other]))
 
     async def _is_rival(self, other: str, earlier: Sequence[str], commit: str, onto: Merged) -> bool:
         """`earlier` hold what came before `other`."""
