@@ -101,6 +101,9 @@ class Listener:
         self.waits: list[float] = []
         self.lost = 0
 
+    def pool_lacks(self, *_: object) -> None:
+        pass
+
     def pool_changed(self, *_: object) -> None:
         pass
 

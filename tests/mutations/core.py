@@ -76,10 +76,10 @@ LISTED = {
     ],
     "core/selection/diffs.py": [
         ("a retry keeps the base", " or each.may_have_failed)", ")"),
-        ("so does one beside a build that may yet fail", "if each.live or each.state", "if each.state"),
+        ("so does one beside a build that may yet fail", "each.state in may_fail or", "False or"),
         ("a promotion keeps it", "if state.selects_tests and state.main else", "if False else"),
         ("a push from outside does not", "state.changes[id].kept_base = None", "pass"),
-        ("or after one that was lost", ' or each.state == "lost"', ""),
+        ("or after one that was lost", 'each.state == "lost" and', "False and"),
     ],
     "core/state.py": [
         (

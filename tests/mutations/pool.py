@@ -42,7 +42,11 @@ LISTED = [
             "if True:",
         ),
         ("a waiting build keeps its machines", "withheld = withheld.union(choice.kept)", "pass"),
-        ("a released build leaves the queue", "        self._queued.pop(build, None)\n", ""),
+        (
+            "a released build leaves the queue",
+            "self._queued.pop(build, None)\n        self._oversized",
+            "self._oversized",
+        ),
     ),
     (
         "pool/choice.py",

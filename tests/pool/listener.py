@@ -38,6 +38,9 @@ class Recorder:
         self.quorum.set()
         self.awaits_quorum = False
 
+    def pool_lacks(self, shortages):
+        self.shortages = shortages
+
     def pool_changed(self, live_workers, machines, limit=None):
         self.sizes.append((live_workers, machines))
 

@@ -93,6 +93,9 @@ class Leader(Recorder):
             self.live.remove(build)
             self.pool.release(build)
 
+    def pool_lacks(self, shortages):
+        self.shortages = shortages
+
     def pool_changed(self, live_workers, machines, limit=None):
         self.capacity = limit.builds if limit else live_workers // self.config.shards
 

@@ -12,6 +12,7 @@ from tests.simulation.by_paths import ByPaths, WithAdvice
 from tests.simulation.early_verdicts import EarlyVerdicts
 from tests.simulation.job_edits import JobEdits
 from tests.simulation.large_pool import LargePool
+from tests.simulation.mixed import MIXED
 from tests.simulation.moved_shards import MovedShards
 from tests.simulation.quarantines import Quarantines
 from tests.simulation.refusing_host import RefusingHost
@@ -45,6 +46,9 @@ def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
 @click.option("--tries", is_flag=True, help="Instead: amid try builds.")
 @click.option("--quarantine", is_flag=True, help="Instead: while an admin keeps editing the quarantine list.")
 @click.option("--edits", is_flag=True, help="Instead: with a jobs file that changes edit.")
+@click.option(
+    "--mixed", type=click.Choice([each.__name__ for each in MIXED]), help="Instead: several at once."
+)
 def main(
     seeds: int,
     first: int,
@@ -61,6 +65,7 @@ def main(
     tries: bool,
     quarantine: bool,
     edits: bool,
+    mixed: str | None,
 ) -> None:
     """Prints each seed that fails, then counts of what happened. A single run shows its traceback."""
     kind = LargePool if large else Simulation
@@ -70,6 +75,7 @@ def main(
     kind = WithTries if tries else WithAdvice if advice else kind
     kind = Quarantines if quarantine else kind
     kind = JobEdits if edits else kind
+    kind = next((each for each in MIXED if each.__name__ == mixed), kind)
     runs = [(seed, policy, kind) for seed in range(first, first + seeds) for policy in policies]
     if len(runs) == 1:
         seen = simulate(*runs[0])

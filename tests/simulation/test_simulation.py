@@ -7,6 +7,7 @@ from tests.simulation.by_paths import ByPaths, WithAdvice
 from tests.simulation.early_verdicts import EarlyVerdicts
 from tests.simulation.job_edits import JobEdits
 from tests.simulation.large_pool import LargePool, SmallestLargePool
+from tests.simulation.mixed import MIXED, ShortPool
 from tests.simulation.moved_shards import MovedShards
 from tests.simulation.quarantines import Quarantines
 from tests.simulation.refusing_host import RefusingHost
@@ -83,6 +84,18 @@ def test_they_hold_when_lost_shards_run_again_alone(policy):
 @pytest.mark.parametrize("policy", POLICY_NAMES)
 def test_they_hold_when_jobs_have_paths(policy):
     assert play(policy, 0, ByPaths, "--paths")["skipped some jobs"] > SEEDS_PER_TEST
+
+
+@pytest.mark.parametrize("kind", MIXED)
+@pytest.mark.parametrize("policy", ["scouted", "hostile"])
+def test_they_hold_when_the_features_are_mixed(policy, kind):
+    assert play(policy, 0, kind, f"--mixed {kind.__name__}", seeds=10)["landed"]
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+def test_a_short_pool_stops_only_for_what_the_first_change_needs(policy):
+    seen = play(policy, 10, ShortPool, "--mixed ShortPool", seeds=20)
+    assert seen["rounds in a short pool"] > seen["paused for the first change"] > 0
 
 
 def test_they_hold_when_a_job_does_not_vote():

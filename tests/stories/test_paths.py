@@ -86,6 +86,21 @@ def test_nor_once_the_change_that_showed_it_red_has_gone(begin):
     assert (gate.change("B").state, gate.world.state.shown_health) == ("merged", "unknown")
 
 
+def test_a_first_change_that_conflicts_holds_up_no_docs_while_another_job_is_red(begin, policy):
+    gate = begin(policy, jobs=JOBS)
+    gate.pushes_to_main("X", effect="breaks", files=["py/x"], shard=PY[0])
+    edits(gate, "A", "py/a")
+    gate.play(rounds=6)
+    gate.withdraw("A")
+    gate.play(rounds=6)
+    assert gate.world.state.health == "red"
+    edits(gate, "B", "docs/b", conflicts_with="X")
+    edits(gate, "C", "docs/c")
+    gate.play(rounds=8)
+    gate.expect(merged="C", failed="B", withdrawn="A")
+    gate.pushes_to_main("Y", repairs="X")
+
+
 def test_a_failed_tree_is_retried_with_the_same_jobs_after_main_has_moved(begin):
     gate = begin(jobs=JOBS)
     edits(gate, "A", "go/a")

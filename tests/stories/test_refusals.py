@@ -63,6 +63,20 @@ def test_children_broken_changes_and_other_refused_ones_fail_in_the_same_push(
     assert gate.commits == ["E"]
 
 
+def test_on_a_red_main_a_second_fix_lands_behind_one_that_the_host_refuses(begin, policy):
+    gate = begin(policy)
+    gate.pushes_to_main("X", effect="breaks")
+    gate.approve("C")
+    gate.play(rounds=6)
+    assert gate.world.state.health == "red"
+    gate.origin.refuses = {"A"}
+    gate.approve(*"AB", repairs="X")
+    for name in "BA":
+        gate.promote(name)
+    goes_on(gate)
+    gate.expect(merged="CB", failed="A")
+
+
 def test_with_nobody_to_take_its_place_it_keeps_its_pass_and_lands_once_the_host_allows(begin, policy):
     gate = begin(policy)
     gate.origin.refuses = {"A"}

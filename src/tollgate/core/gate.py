@@ -135,12 +135,10 @@ class Gate:
         self._job_edits = JobEdits(config, self._ledger, self.pauses, self.planner)
         self._followed_jobs = self.job_sets.main
         self.pauses.follow_jobs(self._followed_jobs)
-        # It says by digest what the pool lacks for jobs that are not main's.
-        self._shortages: Mapping[str, str] = {}
         self._outside_losses = OutsideLosses(self._ledger, self.planner.controls, self.pauses)
         self._outage_watch = OutageWatch(self._ledger, self.planner)
         self._right_of_way = giving_way.RightOfWay(state, self.planner)
-        self._scarce = ScarceLabels(state, self.planner, self.pauses)
+        self._scarce = ScarceLabels(self._ledger, self.planner, self.pauses)
         say_sealed = not config.silent_on_sealing
         self._at(now).write(r.Elected(now, epoch, leader, thresholds=THRESHOLDS, jobs_say_sealed=say_sealed))
         finish_records(self._ledger)
@@ -465,9 +463,9 @@ class Gate:
     def pool_changed(self, live_workers: int, machines: int, limit: LabelLimit | None = None) -> None:
         self._scarce.pool_counted(self.job_sets.main, live_workers, machines, limit)
 
-    def pool_lacks(self, shortages: Mapping[str, str]) -> None:
-        """The jobs of some waiting builds can't run. `shortages` says why, by their digests."""
-        self._shortages = shortages
+    def pool_lacks(self, shortages: Mapping[int, str]) -> None:
+        """The pool could not hold these builds even if it were idle. Each maps to why."""
+        self._ledger.oversized = shortages
 
     def hang_limit(self, shard: int) -> HangLimit:
         """A job's shards share one limit, since any change can move a test to another shard."""
@@ -739,7 +737,7 @@ class Gate:
             self._note_records()
 
     def _why_front_cant_build(self) -> str | None:
-        if self._shortages and (why := self._job_edits.lack_at_front(self._shortages)):
+        if why := self._job_edits.lack_at_front():
             return why
         if self._front_trouble and self.state.is_awaited(self._front_trouble[0]):
             return self._front_trouble[1]

@@ -3,7 +3,7 @@
 import functools
 import heapq
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from itertools import islice, takewhile
 from typing import Concatenate, ParamSpec, Protocol, TypeVar
 
@@ -77,6 +77,8 @@ class Ledger:
         self.probe_news = 0
         # Each build that waits for workers maps to since when, oldest first. Spare builds are left out.
         self.unplaced: dict[int, float] = {}
+        # Each build that the pool could not hold even if it were idle maps to why. Some may have ended since.
+        self.oversized: Mapping[int, str] = {}
         self._delayed: list[tuple[float, int]] = []
         # During an outage, these builds wait to be dispatched once it is over. It is None at other times.
         self._held: dict[int, None] | None = None

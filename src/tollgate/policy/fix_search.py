@@ -8,6 +8,7 @@ from tollgate.core.model import FIRST, Build, Candidate, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Idle, Memory
 from tollgate.core.views import StateView
+from tollgate.policy.landing import end_front
 
 PROMPT_TRIES = 2
 # A queued change's builds stay in the state, so even the head's tries must thin out.
@@ -22,7 +23,7 @@ CHANGES_PER_STEP = 64
 class FixSearch(Idle):
     def __init__(self, config: Config, state: StateView, memory: Memory) -> None:
         super().__init__(config, state, memory)
-        self._state = state
+        self._state, self._selects_tests = state, config.selects_tests
         # By change: its candidate on main with only its parents, or the first broken one on the way there.
         self._alone: dict[int, Candidate] = {}
         self._merges = 0
@@ -42,6 +43,7 @@ class FixSearch(Idle):
                 planner.cancel(build, "main is red")
         self._seen = state.next_build
         self._land_first_pass(planner)
+        self._end_broken_front(planner)
         if not (head := state.head):
             return None
         failed = [
@@ -86,6 +88,21 @@ class FixSearch(Idle):
             if may_land and (passed := next(filter(self._can_land, passes), None)):
                 planner.land([passed])
                 return
+
+    def _end_broken_front(self, planner: Planner) -> None:
+        """Fails first changes that no test could clear, where they hold up others that could land.
+
+        A fix may wait behind one that the host refuses. If jobs select their tests, main may be well for the
+        next change. Otherwise nothing could land anyway, and the fix may also end a conflict.
+        """
+        state = self._state
+        if not (self._selects_tests or state.refused_front):
+            return
+        on_main = (planner.extend(state.root, state.changes[id]) for id in state.queue[:CHANGES_PER_STEP])
+        if broken := [*takewhile(lambda each: each.broken, on_main)]:
+            for candidate in (each for each in broken if not planner.failures(each)):
+                planner.start(candidate, "chain", FIRST, "It can't be merged", purpose="fix_search")
+            end_front(planner, lambda each: planner.failures(each)[0])
 
     def _can_land(self, build: Build) -> bool:
         state = self._state

@@ -128,6 +128,11 @@ class CommandWriter:
     def request(self, dispatch: Dispatch, ticket: Ticket) -> Request:
         return _grouped(dispatch, ticket, self._shards_of(dispatch.jobs).labels)
 
+    def jobs_of(self, request: Request) -> list[Job]:
+        """The job of each shard that it runs."""
+        jobs = self._shards_of(request.dispatch.jobs).jobs
+        return [jobs[shard][0] for shard in request.shards]
+
     def note_lack(self, held: Held, lost: Lost, now: float) -> None:
         if shards := self._main if self._is_of_main(held) else self._sets.get(held.job_digest):
             self.precautions.learn(shards.jobs[held.shard][0].name, held.tree, lost.needs, now)

@@ -51,8 +51,6 @@ class Fairness:
         self._heard: dict[str, dict[str, PoolDemand]] = {}
         self._others: dict[str, PoolDemand] = {}
         self._need: Need | None = None
-        # False while its most urgent build would not fit even an idle pool.
-        self._can_place = True
         self._now = 0.0
         # How long each other gate has been owed the workers for one and the same build.
         self._owed_seconds: dict[tuple[str, float], float] = {}
@@ -175,23 +173,18 @@ class Fairness:
     def waits(self, request: Request, barred: Set[str], held: int) -> None:
         """Its most urgent build is within its part, and finds no workers."""
         wanted = request.wanted
-
-        def fits_outside(machines: Set[str]) -> bool:
-            return share_out(wanted, self._roster.live_by_kind(machines)) is not None
-
+        fits_elsewhere = share_out(wanted, self._roster.live_by_kind(barred)) is not None
         unfit = {machine.name for machine, sickness in self._roster.sick() if sickness.out_of_service}
-        need = Need(
+        self._need = Need(
             since=self._need.since if self._need else self._now,
             groups=tuple((tuple(sorted(needs)), count) for needs, count in wanted.items()),
-            avoid=frozenset(unfit.union(barred) if fits_outside(barred) else unfit),
+            avoid=frozenset(unfit.union(barred) if fits_elsewhere else unfit),
             is_owed=self._is_owed(request, held),
         )
-        self._can_place = fits_outside(frozenset())
-        self._need = need if self._can_place else None
 
     def ends_wait(self) -> None:
         """Its next wait is behind every other gate's."""
-        self._need, self._can_place = None, True
+        self._need = None
 
     # The pool calls these.
 
@@ -201,7 +194,7 @@ class Fairness:
         # A wrong clock must not put this gate ahead of those that already wait.
         self._now = max([now, *(each.need.since + 1e-3 for each in self._others.values() if each.need)])
         self._outside = len(self._roster.busy) - self._roster.busy_in_service if held else 0
-        usable = max(math.ceil(self._part) if self._can_place else 0, held - self._outside)
+        usable = max(math.ceil(self._part), held - self._outside)
         wanted = self._by_label(max(0, min(workers - self._outside, usable)))
         return self._amend(replace(self.demand, wanted=wanted, need=self._need, reserved=reserved))
 

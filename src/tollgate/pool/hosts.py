@@ -22,7 +22,9 @@ def host_of(report: Report) -> str:
 class Hosts:
     def __init__(self, jobs: Sequence[Job]) -> None:
         self._jobs = jobs
-        self._shards = Counter(Labels(job.labels) for job in jobs for _ in range(job.shards))
+        self._of_main = Counter(Labels(job.labels) for job in jobs for _ in range(job.shards))
+        # The seats must serve so many shards of each kind at once.
+        self._shards = self._of_main
         self._needed_labels = Labels().union(*self._shards)
         self._workers: dict[str, dict[str, Worker]] = {}
         # This says, by host and worker, why a job of this gate would run alone there.
@@ -31,6 +33,12 @@ class Hosts:
         self._holders: set[Worker] = set()
         self._alone: set[Worker] = set()
         self._most_seats = 0
+
+    def seat_for(self, wanted: Counts) -> bool:
+        """Returns whether the seats have to be revised. See `Roster.seat_for`."""
+        before, self._shards = self._shards, self._shards | Counter(wanted) if wanted else self._of_main
+        self._needed_labels = Labels().union(*self._shards)
+        return self._shards != before
 
     def add(self, worker: Worker) -> None:
         host = host_of(worker.report)

@@ -12,8 +12,8 @@ class PoolListener(Protocol):
     def pool_changed(self, live_workers: int, machines: int, limit: LabelLimit | None = None) -> None:
         """The workers in service, busy or not, and the machines that they are on."""
 
-    def pool_lacks(self, shortages: Mapping[str, str]) -> None:
-        """Says, by digest, why the jobs of a waiting build could not run even in an idle pool."""
+    def pool_lacks(self, shortages: Mapping[int, str]) -> None:
+        """Says why each of these builds could not run even in an idle pool. It replaces the last report."""
 
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
         """May be repeated. False: this placement is not the build's, so stop it on those seats."""

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from tollgate.base.config import Job
 from tollgate.core.model import LabelLimit
@@ -71,19 +71,23 @@ def _limit(jobs: Sequence[Job], live: Counts) -> LabelLimit:
         return share_out({needs: builds * count for needs, count in shards.items()}, live) is None
 
     builds = bisect_left(range(1, workers // shards.total() + 1), True, key=are_too_many)
-    shortage = "" if builds else _shortage(jobs, live)
+    shortage = "" if builds else shortage_in_words((job for job in jobs for _ in range(job.shards)), live)
     if any(job.paths for job in jobs):
         return _Counted(workers, builds, shortage, live=tuple(live.items()))
     return LabelLimit(workers, builds, shortage)
 
 
-def _shortage(jobs: Sequence[Job], live: Counts) -> str:
+def shortage_in_words(by_shard: Iterable[Job], live: Counts) -> str:
+    """What the pool lacks for shards that do not fit it."""
+    jobs = Counter(by_shard)
+    if not any(job.labels or job.paths for job in jobs):
+        return f"{sum(live.values())} live, {jobs.total()} needed"
     able = {job: sum(n for kind, n in live.items() if Labels(job.labels) <= kind) for job in jobs}
 
     def wish(job: Job) -> str:
         noun = "labels" if len(job.labels) > 1 else "label"
         labels = f" with the {noun} {' and '.join(job.labels)}"
-        return f"job {job.name} needs {job.shards}{labels if job.labels else ''}"
+        return f"job {job.name} needs {jobs[job]}{labels if job.labels else ''}"
 
-    short = (f"{wish(job)}, and has {able[job]}" for job in jobs if able[job] < job.shards)
+    short = (f"{wish(job)}, and has {able[job]}" for job in jobs if able[job] < jobs[job])
     return "; ".join(short) or f"{', '.join(map(wish, jobs))}, and no worker can serve two at once"

@@ -27,7 +27,6 @@ from tollgate.runtime.tokens import Tokens
 TICK_SECONDS, IDLE_TICK_SECONDS = 0.1, 1.0
 # How long a new leader waits to hear from every cell before it goes on with those that answered.
 ROLL_CALL_SECONDS = 2.0
-SHORTAGE_SECONDS = 1.0
 NEWS_PER_BATCH = 1000
 MOST_NAMED = 3
 
@@ -60,8 +59,8 @@ class Pool:
         self._unheard_cells = set(self._cell_names)
         self._age_seconds, self._lease_seconds = 0.0, config.cluster.worker_lease_seconds
         self._announced: tuple[int, int, LabelLimit | None] | None = None
-        # Under `repo.jobs_file`: the digest of main's jobs, and what the pool lacks for others.
-        self._followed, self._shortages = "", dict[str, str]()
+        # Under `repo.jobs_file`, this is the digest of main's jobs.
+        self._followed = ""
         self._followed_config = config
         self._inbox: deque[tuple[str, News]] = deque()
         self._woken = asyncio.Event()
@@ -227,16 +226,7 @@ class Pool:
         if self._fairness:
             self._share(self._fairness, time_of_day, seconds)
         self._announce()
-        if self._followed and self._age_seconds % SHORTAGE_SECONDS < seconds:
-            self._tell_of_shortages()
         self._woken.set()
-
-    def _tell_of_shortages(self) -> None:
-        queued = self._scheduler.queued_jobs.values()
-        shortages = {each.digest: why for each in queued if (why := self._roster.shortage(each.jobs))}
-        if shortages != self._shortages:
-            self._shortages = shortages
-            self._listener.pool_lacks(shortages)
 
     def _announce(self) -> None:
         self._roster.revise_seats()

@@ -13,7 +13,7 @@ from tollgate.base.config import Job
 from tollgate.core.model import LabelLimit
 from tollgate.pool.diagnosis import MachineStatus, Sickness
 from tollgate.pool.hosts import Hosts
-from tollgate.pool.labels import Labels, label_limit
+from tollgate.pool.labels import Counts, Labels, label_limit
 from tollgate.pool.stock import Bucket, Machine, Stock, Subpool, Worker
 from tollgate.protocol.messages import Report
 
@@ -57,6 +57,8 @@ class Roster:
         self.on_a_streak: set[str] = set()
         # This counts the machines in service.
         self.live_machines = 0
+        # This rises whenever the workers in service may have changed.
+        self.revision = 0
         self._now = 0.0
         self._drained: set[str] = set()
         self._sick: dict[Machine, Sickness] = {}
@@ -183,14 +185,17 @@ class Roster:
             self._hosts.note_report(worker)
         self._seats_are_stale = True
 
-    def shortage(self, jobs: Sequence[Job]) -> str:
-        """What the whole pool lacks for one build of these, if anything."""
-        jobs, live = [job for job in jobs if job.voting], Counter(self.live_by_kind(frozenset()))
-        live.update(Labels(self._labels.intersection(each.report.labels)) for each in self._spare)
-        if limit := label_limit(jobs, live):
-            return limit.shortage
-        shards = sum(job.shards for job in jobs)
-        return f"{live.total()} live, {shards} needed" if live.total() < shards else ""
+    def alive_by_kind(self) -> Counter[Labels]:
+        """The workers in service, with the spare ones that `seat_for` would call on."""
+        alive = Counter(self.live_by_kind(frozenset()))
+        spare = filter(self._is_serving, self._spare)
+        alive.update(Labels(self._labels.intersection(each.report.labels)) for each in spare)
+        return alive
+
+    def seat_for(self, wanted: Counts) -> None:
+        """Gives hosts the seats for a build that is wider than main's. With no needs, it takes them back."""
+        if (self._spare or not wanted) and self._hosts.seat_for(wanted):
+            self._seats_are_stale = True
 
     def revise_seats(self) -> None:
         """Call it before placing builds. Many workers may come or go at once, so it is not done for each."""
@@ -318,7 +323,7 @@ class Roster:
         return self._subpools[labels]
 
     def _recount(self, machine: Machine) -> None:
-        was_live = machine.counted_live > 0
+        was_live, self.revision = machine.counted_live > 0, self.revision + 1
         serving, self._seats_are_stale = self._is_in_service(machine), True
         for subpool, bucket in machine.buckets.items():
             subpool.count(bucket, in_service=serving and subpool is not self._spares_subpool)

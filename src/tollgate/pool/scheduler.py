@@ -3,7 +3,6 @@
 import heapq
 
 from tollgate.base.config import Config
-from tollgate.base.jobs_file import JobSet
 from tollgate.core.effects import Dispatch
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.choice import barred_machines, choose_workers, waits_for_another_machine
@@ -11,6 +10,7 @@ from tollgate.pool.commands import side_request
 from tollgate.pool.fairness import Fairness
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.labels import Labels
+from tollgate.pool.oversized import OversizedBuilds
 from tollgate.pool.placement import Request
 from tollgate.pool.reconciler import Send, WorkerReconciler
 from tollgate.pool.reservations import MachineReservations
@@ -31,6 +31,9 @@ class Scheduler:
         rivals = self.fairness.reserved_by_others if self.fairness else dict
         self.reservations = MachineReservations(config.gate, self.roster, self.reconciler.placements, rivals)
         self.side_builds = SideBuildScheduler(self.reconciler)
+        self._oversized = OversizedBuilds(self.roster, self.reconciler.commands.jobs_of)
+        # The listener was last told of these shortages.
+        self._listener, self._told = listener, dict[int, str]()
         self._queued: dict[int, Request] = {}
         # There is one line for each combination of labels that builds need.
         self._lines: dict[tuple[Labels, ...], Line] = {}
@@ -45,19 +48,30 @@ class Scheduler:
     def wanted(self) -> int:
         return self.held + sum(len(request.shards) for request in self._queued.values())
 
-    @property
-    def queued_jobs(self) -> dict[str, JobSet]:
-        """The sets of jobs from a jobs file that queued builds are to run, by digest."""
-        return {jobs.digest: jobs for each in self._queued.values() if (jobs := each.dispatch.jobs)}
-
     def dispatch(self, dispatch: Dispatch, ticket: Ticket) -> None:
         if dispatch.side_build:
             self.side_builds.add(side_request(dispatch, ticket))
         elif dispatch.build not in self.reconciler.placements.by_build:
-            self._enqueue(self.reconciler.commands.request(dispatch, ticket))
+            self._admit(self.reconciler.commands.request(dispatch, ticket))
+
+    def _admit(self, request: Request) -> None:
+        build = request.dispatch.build
+        if self._oversized.takes(request):
+            self._queued.pop(build, None)
+        elif self._queued.get(build) is not request:
+            self._enqueue(request)
+
+    def _sort_out_oversized(self) -> None:
+        oversized = self._oversized
+        for request in [*self._queued.values(), *oversized.requests.values()] if oversized.recount() else ():
+            self._admit(request)
+        if oversized.shortages != self._told:
+            self._told = dict(oversized.shortages)
+            self._listener.pool_lacks(self._told)
 
     def release(self, build: int) -> None:
         self._queued.pop(build, None)
+        self._oversized.release(build)
         self.side_builds.queued.pop(build, None)
         self.reservations.released(build)
         self.reconciler.release(build)
@@ -69,7 +83,10 @@ class Scheduler:
         waits for another machine is passed over too, while the build that it repeats runs.
         """
         fairness, waits = self.fairness, False
+        if not (self._queued or self.held):
+            self.roster.seat_for({})
         self.roster.revise_seats()
+        self._sort_out_oversized()
         if not self._queued:
             self._lines.clear()
             self.reservations.end_round()
@@ -117,6 +134,7 @@ class Scheduler:
                     fairness.ends_wait()
             else:
                 withheld = withheld.union(choice.kept)
+                self.roster.seat_for(queued.wanted)
                 lacking.add(choice.lacking)
                 del lines[needs]
                 if fairness and not waits:

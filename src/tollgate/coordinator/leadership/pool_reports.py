@@ -25,7 +25,7 @@ class PoolReports:
     def pool_changed(self, live_workers: int, machines: int, limit: LabelLimit | None = None) -> None:
         self._engine.submit(lambda gate, _: gate.pool_changed(live_workers, machines, limit))
 
-    def pool_lacks(self, shortages: Mapping[str, str]) -> None:
+    def pool_lacks(self, shortages: Mapping[int, str]) -> None:
         self._engine.submit(lambda gate, _: gate.pool_lacks(shortages))
 
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:

@@ -6,7 +6,7 @@ A new leader carries on from `State.appeals`.
 
 import heapq
 import math
-from itertools import islice
+from itertools import filterfalse, islice
 
 from tollgate.base.config import Config
 from tollgate.base.wording import JOBS_EDITED, LIST_LOST
@@ -70,11 +70,14 @@ class Rebuilds:
         self._outdated: list[int] = []
         self._drop_at = 0.0
         self._state.indexes.changed_appeals.update(self._state.appeals, self._live)
-        self._held = 0
+        # Spare builds hold so many workers. Those that the pool can't hold, as of this report, get none.
+        self._held, self._oversized = 0, ledger.oversized
 
     def step(self, workers: int, free_workers: int, *, may_start: bool) -> float | None:
         """Call it after everything else has been planned. Returns when to call it again."""
         self._follow_news()
+        if self._oversized is not self._ledger.oversized:
+            self._count_held()
         now = self._ledger.now
         while self._deadlines and self._deadlines[0][0] <= now:
             if (id := heapq.heappop(self._deadlines)[1]) in self._pending:
@@ -89,7 +92,8 @@ class Rebuilds:
             self._opening[heapq.heappop(self._rounds)[1]] = None
         crowded_at = next(iter(self._ledger.unplaced.values()), math.inf) + UNPLACED_SECONDS
         most_overdue = max(1, workers // self._shards // OVERDUE_ONE_IN)
-        self._overdue = [*islice(overdue_verdicts(self._state, now), most_overdue)]
+        overdue = filterfalse(self._waits_for_a_larger_pool, overdue_verdicts(self._state, now))
+        self._overdue = [*islice(overdue, most_overdue)]
         # A new leader has yet to count its workers, and no other build could use these.
         if workers:
             self._give_way(free_workers if now < crowded_at else 0)
@@ -151,10 +155,24 @@ class Rebuilds:
                 for id in sorted(stirred):
                     stirred.discard(id)
                     self._follow(id)
-            self._held = sum(build.shards for build in self._spare_builds())
+            self._count_held()
+
+    def _count_held(self) -> None:
+        self._oversized = self._ledger.oversized
+        self._held = sum(build.shards for build in self._spare_builds())
 
     def _spare_builds(self) -> list[Build]:
-        return [build for builds in self._live.values() for build in builds if build.is_spare]
+        live = (build for builds in self._live.values() for build in builds)
+        return [build for build in live if build.is_spare and build.id not in self._oversized]
+
+    def _waits_for_a_larger_pool(self, id: int) -> bool:
+        return any(each.id in self._oversized for each in self._live.get(id, ()))
+
+    def _width(self, id: int) -> int:
+        """Its builds each take the room of so many of main's, since they keep the verdict's jobs."""
+        appeal = self._state.appeals[id]
+        of_controls = self._ledger.job_sets.shards(appeal.control_job) if appeal.control_job else 0
+        return math.ceil(max(appeal.shards, of_controls, 1) / self._shards)
 
     def _follow(self, id: int) -> None:
         """Acts on news of one appeal: cancels its needless builds, and ends it or lines up its next ones."""
@@ -224,15 +242,20 @@ class Rebuilds:
         is_resting = self._ledger.now < self._rest_until
         # People wait for a pending verdict, so its proof rests only while the queue may want its workers.
         for id, due in () if is_resting and self._state.queue else self._pending.items():
-            if room > 0 and due <= self._ledger.now:
-                room -= self._start_for_verdict(id, room)
+            if room > 0 and due <= self._ledger.now and (width := self._width(id)) <= room:
+                room -= width * self._start_for_verdict(id, room // width)
         for waiting in () if is_resting else (self._trying, self._opening):
+            too_wide = []
             while waiting and room > 0:
-                if self._lacks_a_build(id := next(iter(waiting))):
+                if not self._lacks_a_build(id := next(iter(waiting))):
+                    del waiting[id]
+                elif (width := self._width(id)) <= room:
                     self._start(id, "rebuild")
-                    room -= 1
+                    room -= width
                 else:
                     del waiting[id]
+                    too_wide.append(id)
+            waiting.update(dict.fromkeys(too_wide))
 
     def _start_for_verdict(self, id: int, room: int) -> int:
         """Starts what a pending verdict needs, and returns how many builds that was."""

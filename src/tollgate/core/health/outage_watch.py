@@ -34,12 +34,13 @@ class OutageWatch:
 
     def step(self, records: Sequence[r.Record]) -> float | None:
         """Returns when to call it again."""
-        for record in records:
+        may_send = self._planner.controls.may_send_canary
+        for record in records if may_send else ():
             if isinstance(record, r.BuildEnded) and record.reason == "tests":
                 self._note_failure(self._state.builds.get(record.build))
             elif isinstance(record, r.Started) and (build := self._state.builds.get(record.build)):
                 self._escort(build)
-        if due := self._hold():
+        if due := self._hold() if may_send else None:
             self._recent.clear()
         else:
             self._ledger.release()

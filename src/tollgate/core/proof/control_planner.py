@@ -84,8 +84,10 @@ class ControlPlanner:
             self._start(ahead, change, priority, why, base)
 
     def test_main(self, change: Change | None, why: str) -> None:
-        """Has main run the tests of this change, or with None its own."""
+        """Has main run the tests of this change, or with None its own, if the pool can run every job."""
         state = self._state
+        if not change and self._pauses.lacks_some_job:
+            return
         suspect = state.child(state.root, change.id) if change else None
         base = diffs.base_for(state, suspect) if suspect else diffs.main_as_base(state)
         for _ in range(self._copies_of_main(change) if change else 1):
@@ -105,6 +107,11 @@ class ControlPlanner:
         """Has the red main run the tests that this change has passed."""
         why = f"tells whether change {change.id} is what mends main"
         self._start(self._state.root, change, FIRST, why, Base.of(passed), "fix_search")
+
+    @property
+    def may_send_canary(self) -> bool:
+        """A canary runs every job."""
+        return not self._pauses.lacks_some_job
 
     def send_canary(self) -> None:
         why = "tells whether the test system works, and decides nothing"

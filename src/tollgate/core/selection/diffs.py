@@ -24,17 +24,27 @@ from contextlib import contextmanager
 from tollgate.core.model import Base, Build, Candidate
 from tollgate.core.state import State
 
+# A build is cancelled with this note, which `base_for` heeds.
+NARROWED = "the pool can't also run the jobs of a change that has landed, so it is planned anew"
+
 
 def main_as_base(state: State) -> Base:
     return Base(state.root.depth, state.main)
 
 
-def base_for(state: State, candidate: Candidate) -> Base:
-    """For its chain builds and its controls. It is main, unless a build of it has failed or still may."""
+def base_for(state: State, candidate: Candidate, *, if_narrowed: bool = False) -> Base:
+    """For its chain builds and its controls. It is main, unless a build of it has failed or still may.
+
+    A lost build keeps its base too, until the pool proves too small for that diff. `if_narrowed` asks what
+    the base would be once that has happened.
+    """
     if not state.selects_tests:
         return main_as_base(state)
     own = state.chain_builds(candidate)
-    kept = (each for each in own if each.live or each.state == "lost" or each.may_have_failed)
+    narrowed = state.next_build if if_narrowed else max((b.id for b in own if b.note == NARROWED), default=0)
+    may_fail = ("running",) if if_narrowed else ("waiting", "running")
+    lost = (each for each in own if each.state == "lost" and each.id > narrowed)
+    kept = (*lost, *(each for each in own if each.state in may_fail or each.may_have_failed))
     held = (state.changes.get(each.change or 0) for each in state.lineage(candidate, state.root.depth))
     of_changes = (each.kept_base for each in held if each and each.kept_base)
     return min([main_as_base(state), *map(Base.of, kept), *of_changes])

@@ -9,7 +9,8 @@ roles, and the proof is then an ordinary one. No later pass carries an edit: see
 """
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -18,9 +19,10 @@ from tollgate.base.jobs_file import Found, JobSet
 from tollgate.core import records as r
 from tollgate.core import rules
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import FIRST, Base, Build, Candidate, Pause
+from tollgate.core.model import FIRST, Base, Build, Candidate, Change, Pause
 from tollgate.core.pausing.pauses import Pauses
 from tollgate.core.planner import Planner
+from tollgate.core.proof import controls
 from tollgate.core.selection.job_sets import NO_JOBS
 
 FORGET_EVERY_SECONDS = 60.0
@@ -28,6 +30,10 @@ FORGET_EVERY_SECONDS = 60.0
 MOST_LOST = 2
 # With no jobs on main there can be no control, and so no verdict. A repair gets this many tries.
 REPAIR_FAILURES = 3
+STACKED_REPAIR = (
+    "Change {fix} depends on change {parent}, which no jobs can test. Withdraw that stack, and approve the"
+    " commit of change {fix} alone, which brings the commits below it along"
+)
 
 
 class JobEdits:
@@ -59,7 +65,9 @@ class JobEdits:
             if found.digest not in state.job_sets:
                 ledger.write(r.JobsDefined(ledger.now, found))
             change = state.changes.get(candidate.change or 0)
-            is_waived = bool(change and change.waiver and change.waiver.jobs == ahead)
+            # An edit ahead of it ends the waiver as it lands, even if another then undoes that edit.
+            follows_an_edit = any(each.replaces for each in state.lineage(parent, state.root.depth))
+            is_waived = bool(change and change.waiver and change.waiver.jobs == ahead) and not follows_an_edit
             ledger.write(r.Assembled(ledger.now, candidate.id, tree, found.digest, is_waived))
             self._edits.add(candidate.id)
         else:
@@ -147,19 +155,21 @@ class JobEdits:
             replace(planned, job=digest, shards=count, only=only, purpose="other_jobs", beside=build.id)
         )
 
-    def lack_at_front(self, shortages: Mapping[str, str]) -> str | None:
+    def lack_at_front(self) -> str | None:
         """An edit ignores `paths`, so it may need workers that the changes ahead of it did without."""
-        if not ((front := self._state.front) and front.replaces):
+        state, oversized = self._state, self._ledger.oversized
+        if not (oversized and (front := state.front) and front.replaces):
             return None
-        if own := shortages.get(front.jobs):
+        builds = (*state.builds_of(front), *controls.of(state, front))
+        lacking = {each.job: oversized[each.id] for each in builds if each.live and each.id in oversized}
+        if own := lacking.get(front.jobs):
             return f"it edits the jobs, and the pool has too few workers: {own}"
-        waiting = (each.job for each in self._state.builds_of(front) if each.state == "waiting")
-        if front.replaces in shortages and front.replaces in waiting:
-            return (
-                "it edits the jobs, so main's must pass too unless an admin waives them (`tollgate waive`),"
-                f" and the pool has too few workers for those: {shortages[front.replaces]}"
-            )
-        return None
+        if not (of_main := lacking.get(front.replaces)):
+            return None
+        why = "it edits the jobs, so main's must pass too unless an admin waives them (`tollgate waive`)"
+        if front.is_waived:
+            why = "it has failed its own jobs, so main's must tell whether it is to blame"
+        return f"{why}, and the pool has too few workers for those: {of_main}"
 
     def _forget_unused(self) -> None:
         state, self._forgot_at = self._state, self._ledger.now
@@ -176,6 +186,9 @@ class JobEdits:
         state, planner, head = self._state, self._planner, self._state.head
         if self._main_refusal:
             self._pauses.begin(Pause("jobs_file", self._main_refusal))
+        if head and not head.waiver and (fix := self._waived_on_top(head)):
+            told = STACKED_REPAIR.format(fix=fix.id, parent=head.id)
+            self._pauses.begin(Pause("jobs_file", f"{self._main_refusal}. {told}"))
         if not (head and head.waiver and head.urgent and self._pauses.may_build_but_for("jobs_file")):
             return
         candidate = planner.extend(state.root, head)
@@ -194,6 +207,12 @@ class JobEdits:
             self._pauses.begin(Pause("jobs_file", f"{self._main_refusal}. {told}"))
         elif not any(each.live for each in builds):
             planner.start(candidate, "chain", FIRST, "It repairs the jobs file")
+
+    def _waived_on_top(self, head: Change) -> Change | None:
+        """The waived change whose promotion has taken this one along."""
+        state = self._state
+        urgent = takewhile(lambda each: each.urgent, map(state.changes.__getitem__, state.queue))
+        return next((each for each in urgent if each.waiver), None) if head.taken_along else None
 
 
 def _by_shard(config: Config) -> Iterator[Job]:

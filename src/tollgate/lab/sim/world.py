@@ -78,6 +78,8 @@ class Leader:
         self.answer = "the leader changed" if gate.state.landing else None
         self.wants_main = True
         self.wake_at: float | None = None
+        # The scheduler has told the gate something that left no record.
+        self.has_news = False
         # To be done once the next step's records are stored.
         self.replies: list[Callable[[], None]] = []
         self._workers, self._clock = workers, clock
@@ -135,8 +137,9 @@ class Leader:
     def pool_changed(self, live_workers: int, machines: int, limit: LabelLimit | None = None) -> None:
         self.gate.pool_changed(live_workers, machines, limit)
 
-    def pool_lacks(self, shortages: Mapping[str, str]) -> None:
+    def pool_lacks(self, shortages: Mapping[int, str]) -> None:
         self.gate.pool_lacks(shortages)
+        self.has_news = True
 
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
         return self.gate.build_started(self._clock(), build, seats)
@@ -574,17 +577,17 @@ class World:
         terms, roster = self.referee.terms, self.leader.scheduler.roster
         news = (terms.workers, terms.machines) != (roster.live, roster.live_machines)
         terms.workers, terms.machines = roster.live, roster.live_machines
-        limit = roster.label_limit() if self.gate.job_sets.main.has_paths else None
+        limit = roster.label_limit()
         self.leader.pool_changed(terms.workers, terms.machines, limit)
         return news
 
     def serve_pool(self) -> bool:
         """Hears every worker, and places what there is room for. Returns whether the gate has news."""
-        index = self.state.index
+        index, self.leader.has_news = self.state.index, False
         self.hear_workers()
         self.leader.place()
         self.hear_workers()
-        return self.report_pool() or self.state.index > index
+        return self.report_pool() or self.state.index > index or self.leader.has_news
 
     @property
     def leaked_workers(self) -> int:
