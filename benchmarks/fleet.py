@@ -124,7 +124,7 @@ class Listener:
     def changes_in(self, build: int) -> set[int]:
         return {build}
 
-    def hang_limit(self, shard: int) -> HangLimit:
+    def hang_limit(self, job: object) -> HangLimit:
         return UNLEARNT
 
 

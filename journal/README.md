@@ -55,7 +55,7 @@ A "target" or an "aim" is a figure that the project set out to reach, and "the f
 - [wrong-first-verdicts](wrong-first-verdicts.md): How often a good change fails before its proof, per million changes. *Current.*
 - [lucky-passes](lucky-passes.md): How many passes make up for a failure, and what a retry inherits. *Current.*
 - [outages](outages.md): How a canary of main tells a short outage from broken changes, and holds new builds. *Current.*
-- [three-hangs](three-hangs.md): Three hangs in a pool of one build. *Current.*
+- [each-jobs-own-record](each-jobs-own-record.md): What a limit for hangs, a silence or an owed pass belongs to. *Current.*
 - [two-clocks](two-clocks.md): The order of two ends, across a failover. *Current.*
 - [hung-main](hung-main.md): How long a hung build of main may take. *Current.*
 - [controls](controls.md): Telling a broken change from an outage, whatever the job selects. *Partly superseded* by [one-rule](one-rule.md), [three-kinds-of-job](three-kinds-of-job.md) and [outages](outages.md).
@@ -63,6 +63,7 @@ A "target" or an "aim" is a figure that the project set out to reach, and "the f
 - [stuck-tests](stuck-tests.md): An earlier sign of a hang, and ladders under outages. *Partly superseded* by [verdict-first](verdict-first.md).
 - [wrong-verdicts](wrong-verdicts.md): How often each proof fails a good change. *Partly superseded* by [one-rule](one-rule.md) and [wrong-first-verdicts](wrong-first-verdicts.md).
 - [hangs](hangs.md): Learning when a job is hung. *Partly superseded* by [one-rule](one-rule.md), [three-hangs](three-hangs.md) and [hung-main](hung-main.md).
+- [three-hangs](three-hangs.md): Three hangs in a pool of one build. *Superseded* by [verdict-first](verdict-first.md).
 - [blaming-main](blaming-main.md): Why a verdict needed a passing build of main. *Superseded* by [controls](controls.md) and [one-rule](one-rule.md).
 - [proof-of-a-verdict](proof-of-a-verdict.md): The runs that fail a change, and what they cost. *Superseded* by [one-rule](one-rule.md).
 - [ladder](ladder.md): A proof that overlapped its runs, in large pools, until 0.7.0. *Superseded* by [one-rule](one-rule.md) and [verdict-first](verdict-first.md).
@@ -73,6 +74,7 @@ A "target" or an "aim" is a figure that the project set out to reach, and "the f
 
 ## Lost builds
 
+- [oversized-builds](oversized-builds.md): Who says that a build does not fit the pool. *Current.*
 - [spot-machines](spot-machines.md): Telling a deadly tree from preempted machines. *Current.*
 - [outside-losses](outside-losses.md): Machines that an outsider takes down, and a foremost build that moves once. *Current.*
 - [lost-shards](lost-shards.md): Running a lost shard again alone, and how little it gains. *Current.*

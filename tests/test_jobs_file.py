@@ -1,6 +1,7 @@
 """Reading a repository's jobs file, and the server's keys that bound it."""
 
 import json
+import pickle
 
 import pytest
 from click.testing import CliRunner
@@ -158,3 +159,8 @@ def test_the_command_refuses_what_the_gate_would_not_read(tmp_path):
     ):
         status, told = check(path)
         assert (status, words in told) == (1, True), told
+
+
+def test_the_digest_of_the_jobs_is_the_same_in_another_process():
+    config = parse_config(REPO + LIMITS, "-")
+    assert pickle.loads(pickle.dumps(config)).job_digest == config.job_digest

@@ -127,6 +127,10 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [new-slow-fix-cancelled](new-slow-fix-cancelled.md): On a red main, the build of a slow fix was cancelled again and again (0.6.0)
 - [new-space-in-failed-tests-path](new-space-in-failed-tests-path.md): A space in a failed test's path let an outage fail a good change (0.6.0)
 - [new-tally-forgotten](new-tally-forgotten.md): A tree that had failed five times landed on one or two passes (0.6.0)
+- [314-quiet-suite-loses-its-limit](314-quiet-suite-loses-its-limit.md): A quiet suite lost its learnt limit for hangs
+- [315-unlike-evidence-forgives-a-hang](315-unlike-evidence-forgives-a-hang.md): A change that hangs landed, since unlike evidence forgave its hangs
+- [316-edit-wipes-out-failures](316-edit-wipes-out-failures.md): An unrelated edit of the server's file wiped out a tree's failures, or voided every build
+- [k-withdrawal-ahead-wipes-out-failures](k-withdrawal-ahead-wipes-out-failures.md): A withdrawal ahead wiped out a change's failures
 
 ## Lost builds and stalls
 
@@ -142,6 +146,11 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [new-deadly-tree-passed-elsewhere](new-deadly-tree-passed-elsewhere.md): A change that kills its worker was retried for ever (0.5.0)
 - [new-no-fallback-policy](new-no-fallback-policy.md): A policy that raised or stopped held the queue for ever (0.6.0)
 - [new-unbuildable-without-control](new-unbuildable-without-control.md): One outage failed a good change as `unbuildable` (0.6.0)
+- [311-pause-for-workers-that-nobody-needs](311-pause-for-workers-that-nobody-needs.md): With `paths`, merging paused for workers that the first change did not need
+- [312-oversized-build-blocks-the-queue](312-oversized-build-blocks-the-queue.md): A canary or a proof that the pool could never hold blocked every build behind it
+- [313-waived-repair-is-never-built](313-waived-repair-is-never-built.md): A waived, urgent repair of the jobs was never built
+- [319-ended-waiver-still-lands](319-ended-waiver-still-lands.md): An edit landed without main's jobs after its waiver had ended
+- [new-red-main-keeps-a-broken-first-change](new-red-main-keeps-a-broken-first-change.md): While main was red, a first change that could not be merged held up those that could land (0.8.0)
 
 ## The policy
 

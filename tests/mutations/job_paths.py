@@ -28,8 +28,8 @@ LISTED = {
         ("a change that is undone counts", "await touched.jobs(*pairs)", "await touched.jobs(pairs[0])"),
     ],
     ("core/selection/scopes.py", STORIES): [
-        ("a new approval runs the job that failed", "[*change.owed_besides(None).shards]", "[]"),
-        ("so does an equal tree", "if is_twin and other", "if False and other"),
+        ("a new approval runs the job that failed", "chain(owed.failed_in, ", "chain("),
+        ("so does an equal tree", "twins = [each for each in others if", "twins = [each for each in () if"),
         ("a rebuild runs its verdict's jobs", "return appeal.skipped if", "return () if"),
         (
             "a retry runs the jobs that have failed",

@@ -8,8 +8,8 @@ LISTED = {
     "core/landing/tally.py": [
         (
             "an outage forgives no other failure",
-            " and not each.in_outage for each in tries",
-            " for each in tries",
+            " and each.failure and not each.in_outage]",
+            " and each.failure]",
         ),
         ("a lone failure may be an outage's", "len(failed) == 1 or all(", "all("),
         (

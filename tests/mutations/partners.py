@@ -21,7 +21,7 @@ LISTED = {
         ),
         ("a probe gives way", "while spare < 0 and live:", "while False:"),
     ],
-    "core/gate.py": [("a search keeps its change", "and not self.seeks_partner(change.id)", "")],
+    "core/gate.py": [("a search keeps its change", "(self.seeks_partner(change.id) or ", "(")],
 }
 
 MUTATIONS = {

@@ -101,8 +101,8 @@ LISTED = {
     ("core/apply.py", "tests/stories/test_endings.py"): [
         (
             "only a whole pass proves a machine",
-            "        if result.silence is not None and is_usual:",
-            "        _prove_machines(state, build)\n        if result.silence is not None and is_usual:",
+            "        apply_health.shard_passed(",
+            "        _prove_machines(state, build)\n        apply_health.shard_passed(",
         ),
     ],
     ("core/rules.py", "tests/stories/test_endings.py"): [

@@ -90,7 +90,7 @@ class Recorder:
     def changes_in(self, build):
         return self.changes.get(build, set())
 
-    def hang_limit(self, shard):
+    def hang_limit(self, job):
         return self.limit
 
     async def stored(self):

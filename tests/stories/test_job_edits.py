@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from tollgate.base.config import JobLimits
 from tollgate.base.errors import Conflict
 from tollgate.core import records as r
+from tollgate.core.health.hangs import UNLEARNT
 from tollgate.core.rules import RuleViolation
 
 
@@ -187,10 +188,11 @@ def test_a_job_that_an_edit_leaves_alone_keeps_its_limit_for_hangs(begin):
     for job in gate.workers.jobs:
         gate.world.end(job, "passed", silence=3)
     gate.settle()
-    learnt = gate.world.state.recent_passes[1]
+    kept = gate.world.gate.job_sets.main.jobs[1]
+    learnt = gate.world.gate.hang_limit(kept)
     queue_edit(gate, jobs(kept=1, new=1))
     gate.play()
-    assert gate.world.state.recent_passes == {0: learnt}
+    assert gate.world.gate.hang_limit(kept) == learnt != UNLEARNT
 
 
 def test_a_second_edit_passes_the_first_ones_jobs_or_mains_once_that_is_withdrawn(gate):

@@ -241,12 +241,12 @@ def taught(gate):
 
 
 def test_the_limit_is_learnt_from_passes_and_outlives_the_leader_but_not_the_jobs(gate):
-    assert gate.world.gate.hang_limit(0) == UNLEARNT
+    assert gate.world.gate.hang_limit(gate.world.config.jobs[0]) == UNLEARNT
     taught(gate)
     gate.fail_over()
-    limit = gate.world.gate.hang_limit(0)
+    limit = gate.world.gate.hang_limit(gate.world.config.jobs[0])
     assert limit.length == 3600 and 50 < limit.silence < 250
-    assert 1000 < gate.world.state.recent_passes[0].limit.length < 1500
+    assert 1000 < gate.world.state.passes_by_job[gate.world.config.jobs[0].identity][0].limit.length < 1500
     gate.approve("B")
     assert {job.held.limit for job in gate.workers.jobs} == {limit}
     gate.fail_over(jobs=(type(gate.world.config.jobs[0])(command="slower", shards=2),))
@@ -260,13 +260,13 @@ def test_timeouts_blame_nobody_once_main_itself_turns_out_to_be_as_silent(gate):
     for _ in range(2):
         ends(gate, "AB", "timeout", 1200)
     assert all(job.order.patience > 1 for job in gate.workers.jobs) and gate.running == ["-B"]
-    limit = gate.world.gate.hang_limit(0)
+    limit = gate.world.gate.hang_limit(gate.world.config.jobs[0])
     ends(gate, "-B", "passed", 2000)
-    assert gate.world.gate.hang_limit(0) == limit
+    assert gate.world.gate.hang_limit(gate.world.config.jobs[0]) == limit
     assert all(job.order.patience > 1 for job in gate.workers.jobs) and gate.running == ["AB"]
     ends(gate, "AB", "passed", 2000)
     gate.expect(merged="AB")
-    assert gate.world.gate.hang_limit(0).silence > 2000
+    assert gate.world.gate.hang_limit(gate.world.config.jobs[0]).silence > 2000
 
 
 def shard_ends(gate, name, shard, outcome, silence):

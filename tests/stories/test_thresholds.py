@@ -77,6 +77,8 @@ def test_a_term_that_recorded_no_numbers_always_gets_the_same():
     elected = record_decoder.decode(b'{"type": "elected", "at": 0, "epoch": 1, "leader": "a", "format": 4}')
     assert elected.thresholds == State().thresholds
     assert asdict(elected.thresholds) == {
+        "is_strict_on_luck": False,
+        "remembered_jobs": 1200,
         "red_after_failures": 2,
         "excused_silence_factor": 1.2,
         "retry_timeout_factor": 4,

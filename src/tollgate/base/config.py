@@ -1,10 +1,9 @@
 """The one TOML file that configures every role."""
 
 import hashlib
-import itertools
 import os
 import re
-from functools import partial
+from functools import lru_cache, partial
 from typing import Annotated, Any, Literal, get_args
 from urllib.parse import urlsplit
 
@@ -107,6 +106,11 @@ class Repo(Section, frozen=True, kw_only=True):
             raise ValueError("write each / in the url's password as %2F")
 
 
+def _pickled_as_json(section: Section) -> tuple[object, ...]:
+    """`job_digest` leaves out only the default objects themselves, which a plain pickle would copy."""
+    return partial(msgspec.json.decode, type=type(section)), (msgspec.json.encode(section),)
+
+
 class Job(Section, frozen=True, kw_only=True):
     name: Name = "test"
     # A blank one would pass every change.
@@ -187,9 +191,12 @@ class Job(Section, frozen=True, kw_only=True):
             return self.runs_named_tests
         return bool(self.test_output) and not self.may_keep_results
 
-    def __reduce__(self) -> tuple[object, ...]:
-        """`job_digest` leaves out only the default objects themselves, which a plain pickle would copy."""
-        return partial(msgspec.json.decode, type=Job), (msgspec.json.encode(self),)
+    @property
+    def identity(self) -> str:
+        """Its name, and a digest of how it runs. No other job has a part in that, and nor do its `paths`."""
+        return _identity(self)
+
+    __reduce__ = _pickled_as_json
 
     def __post_init__(self) -> None:
         _check_kind(self)
@@ -205,6 +212,14 @@ class Job(Section, frozen=True, kw_only=True):
             raise ValueError("test_pattern needs a group that names the test, as in FAILED (?P<test>.+)")
 
 
+@lru_cache(maxsize=2048)
+def _identity(job: Job) -> str:
+    usual = replace(job, paths=None, sealed=None if job.asks_for_seal else False)
+    values = ((each, getattr(usual, each.name)) for each in msgspec.structs.fields(usual))
+    given = {each.name: value for each, value in values if value != each.default}
+    return f"{job.name}@{hashlib.sha256(msgspec.json.encode(given, order='sorted')).hexdigest()[:8]}"
+
+
 class JobLimits(Section, frozen=True, kw_only=True):
     """What the jobs in `repo.jobs_file` may ask for."""
 
@@ -217,6 +232,8 @@ class JobLimits(Section, frozen=True, kw_only=True):
     runners: tuple[Name, ...] = ("shell",)
     # These are added to every job's own.
     secrets: tuple[Variable, ...] = ()
+
+    __reduce__ = _pickled_as_json
 
 
 def _is_glob_of_files(pattern: str) -> bool:
@@ -796,12 +813,6 @@ class Config(Section, frozen=True, kw_only=True):
     def shards(self) -> int:
         """Workers that one build holds. On a CI it holds one of `max_builds`, whatever its checks."""
         return sum(job.shards for job in self.voting_jobs) or 1
-
-    def job_shards(self, shard: int) -> range:
-        """All shards of the job that has this one."""
-        ends = itertools.accumulate((job.shards for job in self.voting_jobs), initial=0)
-        jobs = itertools.starmap(range, itertools.pairwise(ends))
-        return next((each for each in jobs if shard in each), range(shard, shard + 1))
 
     @property
     def runs_all_tests(self) -> bool:

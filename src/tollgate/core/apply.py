@@ -9,7 +9,6 @@ import msgspec
 from tollgate.core import records as r
 from tollgate.core.appeals import apply_appeals, apply_restores
 from tollgate.core.health import apply_health
-from tollgate.core.health.hangs import RecentPasses
 from tollgate.core.landing import endings, urgency
 from tollgate.core.losses import ci_losses
 from tollgate.core.losses import lost_builds as losses
@@ -163,6 +162,7 @@ def apply(state: State, record: r.Record) -> None:
                 state.awaits_sealing_choice = False
             state.epoch, state.format, state.thresholds = record.epoch, record.format, record.thresholds
             state.trend.elected_index = state.index
+            apply_health.file_passes_by_job(state, record.shard_jobs or ())
         case r.Recovered():
             _recover(state, record)
         case r.AftermathRecovered():
@@ -321,12 +321,15 @@ def _put_first(state: State, record: r.Promoted) -> None:
         _follow(state, record.changes, f"change {record.changes[-1]} was promoted")
 
 
-def _follow(state: State, changes: Sequence[int], why: str) -> Candidate | None:
+def _follow(
+    state: State, changes: Sequence[int], why: str, *, keeps_failures: bool = True
+) -> Candidate | None:
     """Walks from the root through `changes`, and voids every branch off that path."""
     candidate: Candidate | None = state.root
     for change in changes:
         if candidate is not None:
-            _void(state, [child for other, child in candidate.children.items() if other != change], why)
+            others = [child for other, child in candidate.children.items() if other != change]
+            _void(state, others, why, keeps_failures=keeps_failures)
             candidate = state.child(candidate, change)
     return candidate
 
@@ -345,17 +348,33 @@ def _waive(state: State, record: r.Waived) -> None:
     if (waived := state.changes.get(record.change)) and waived.state == "queued":
         edits = [id for id in waived.candidates if id in state.candidates]
         edits = [id for id in edits if state.candidates[id].replaces == record.waiver.jobs]
-        _void(state, edits, f"main's jobs were waived for change {waived.id}")
+        _void(state, edits, f"main's jobs were waived for change {waived.id}", keeps_failures=False)
 
 
-def _void(state: State, tops: Iterable[int], why: str) -> None:
+def _void(state: State, tops: Iterable[int], why: str, *, keeps_failures: bool = True) -> None:
     """Marks these candidates, and all on top of them, as unable to land or fail anything."""
     for top in tops:
         if top in state.candidates:
-            for candidate in state.subtree(state.candidates[top]):
+            voided = [*state.subtree(state.candidates[top])]
+            if keeps_failures and state.thresholds.is_strict_on_luck:
+                _keep_failures(state, voided)
+            for candidate in voided:
                 candidate.void = why
                 if candidate.builds:
                     _review_builds(state, candidate)
+
+
+def _keep_failures(state: State, voided: Iterable[Candidate]) -> None:
+    """Each queued change still owes for its failures on these trees, unless a change ahead explains them."""
+    with_failures = state.indexes.with_failures
+    for candidate in (each for each in voided if each.builds and each.change in with_failures):
+        change = state.changes.get(candidate.change or 0)
+        if not (
+            change and change.state == "queued" and candidate.tree and _has_sound_prefix(state, candidate)
+        ):
+            continue
+        if state.lacks_passes(candidate) and (left := state.passes_left_by([candidate])).passes:
+            change.owed_by_tree[candidate.tree] = left
 
 
 def _review_builds(state: State, candidate: Candidate) -> None:
@@ -433,17 +452,22 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
 
 
 def _on_sound_prefixes(state: State, change: Change) -> Iterator[Candidate]:
-    """The change's candidates whose failures nothing ahead of it can explain."""
-    for candidate in filter(None, map(state.candidates.get, change.candidates)):
-        ahead = state.candidates.get(candidate.parent or 0)
-        if ahead and not candidate.probe and (ahead.landed or ahead is state.root or state.passed(ahead)):
-            yield candidate
+    own = filter(None, map(state.candidates.get, change.candidates))
+    return (each for each in own if _has_sound_prefix(state, each))
+
+
+def _has_sound_prefix(state: State, candidate: Candidate) -> bool:
+    """Whether nothing ahead of its change can explain its failures."""
+    ahead = state.candidates.get(candidate.parent or 0)
+    if not ahead or candidate.probe:
+        return False
+    return bool(ahead.landed or ahead is state.root or state.passed(ahead))
 
 
 @contextmanager
 def _keeping_failures(state: State) -> Iterator[None]:
-    """Wraps what may void the front's tree. Its change still owes passes for the failures there."""
-    front = _first_unpassed(state)
+    """For the records of release 0.7.0, which kept only the front's failures, and only where this wraps."""
+    front = None if state.thresholds.is_strict_on_luck else _first_unpassed(state)
     left = state.passes_left_by([front]) if front else NOTHING_OWED
     yield
     if front and front.void and front.tree and left.passes:
@@ -532,7 +556,9 @@ def _land(state: State, record: r.Landed) -> None:
     assert state.landing is not None
     for step, commit in zip(state.landing.steps, record.commits, strict=True):
         old_root = state.root
-        new_root = _follow(state, step.changes, f"change {step.changes[-1]} landed, and was not in it")
+        # A change that has failed without those that land may need them.
+        why = f"change {step.changes[-1]} landed, and was not in it"
+        new_root = _follow(state, step.changes, why, keeps_failures=False)
         assert new_root is not None
         for passed in (*state.lineage(new_root, old_root.depth), old_root):
             if not passed.landed:
@@ -665,11 +691,7 @@ def _end_shard(state: State, build: Build, result: ShardResult) -> None:
         _note_sign(state, build, result.cause)
         _note_named(state, build, result.test)
     else:
-        # A job that tests only what changed has nothing to do on main.
-        is_usual = build.kind != "main" and not build.is_short and build.job == state.job
-        if result.silence is not None and is_usual:
-            passes = state.recent_passes.setdefault(result.shard, RecentPasses())
-            passes.add(result.seconds, result.silence, state.thresholds)
+        apply_health.shard_passed(state, build, result)
 
 
 def _prove_machines(state: State, passed: Build) -> None:

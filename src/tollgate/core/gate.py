@@ -9,10 +9,10 @@ import math
 from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from tollgate.base.config import Config
+from tollgate.base.config import Config, Job
 from tollgate.base.jobs_file import BadJobsFile, Found
 from tollgate.base.wording import FORCED_OFF
 from tollgate.core import records as r
@@ -139,8 +139,7 @@ class Gate:
         self._outage_watch = OutageWatch(self._ledger, self.planner)
         self._right_of_way = giving_way.RightOfWay(state, self.planner)
         self._scarce = ScarceLabels(self._ledger, self.planner, self.pauses)
-        say_sealed = not config.silent_on_sealing
-        self._at(now).write(r.Elected(now, epoch, leader, thresholds=THRESHOLDS, jobs_say_sealed=say_sealed))
+        self._at(now).write(self._elected(now, epoch, leader))
         finish_records(self._ledger)
         self._policy_is_stale = True
         self._follow_jobs()
@@ -171,6 +170,18 @@ class Gate:
     def _at(self, now: float) -> Ledger:
         self._ledger.now = now
         return self._ledger
+
+    def _elected(self, now: float, epoch: int, leader: str) -> r.Elected:
+        state = self.state
+        knows_its_jobs = state.recent_passes and (state.job_rules or state.job == self._job_digest)
+        return r.Elected(
+            now,
+            epoch,
+            leader,
+            thresholds=THRESHOLDS,
+            jobs_say_sealed=not self._config.silent_on_sealing,
+            shard_jobs=self.job_sets.shard_jobs(state.job) if knows_its_jobs else UNSET,
+        )
 
     def _is_configured(self) -> bool:
         """Whether the record already has this leader's jobs and merge method.
@@ -467,13 +478,10 @@ class Gate:
         """The pool could not hold these builds even if it were idle. Each maps to why."""
         self._ledger.oversized = shortages
 
-    def hang_limit(self, shard: int) -> HangLimit:
+    def hang_limit(self, job: Job) -> HangLimit:
         """A job's shards share one limit, since any change can move a test to another shard."""
-        state, passes, config = self.state, self.state.recent_passes, self.job_sets.main
-        if shard not in passes or self._job_digest != (state.job_rules or state.job):
-            return UNLEARNT
-        limit = widest([passes[each].limit for each in config.job_shards(shard) if each in passes])
-        return limit.at_least([job for job in config.voting_jobs for _ in range(job.shards)][shard])
+        passes = self.state.passes_by_job.get(job.identity)
+        return widest([each.limit for each in passes.values()]).at_least(job) if passes else UNLEARNT
 
     def changes_in(self, build_id: int) -> set[int] | None:
         """Those of the build's changes that have not merged. None once it is archived."""
@@ -604,9 +612,9 @@ class Gate:
         if build is not None and ci_losses.must_repeat(self.state, build):
             return
         if build is not None and rules.result_counts(self.state, build, result):
-            if result.outcome == "timeout":
-                of_job = self.job_sets.of(build.job).job_shards(result.shard)
-                result = replace(result, job_shards=tuple(of_job))
+            if jobs := self.job_sets.shard_jobs(build.job):
+                job, job_shard = jobs[result.shard]
+                result = replace(result, job=job, job_shard=job_shard)
             self._at(now).write(r.ShardEnded(now, build_id, result))
             self._end_if_decided(build)
 
@@ -902,6 +910,9 @@ class Gate:
 
     def archivable(self, limit: int) -> r.Archived:
         """Ended changes and builds that nothing depends on any more, and that never change again."""
+        if self._archived or not self._is_current:
+            # Only a step that plans lets a batch leave, and no change may be in two.
+            return r.Archived(self._ledger.now, (), ())
         state = self.state
         self._explained.clear()
         # A failed parent stays until its children end, so that they can say where their stack broke.

@@ -102,11 +102,12 @@ class PassesOwed(Struct, frozen=True, omit_defaults=True, gc=False):
     """What a commit's failures leave to its next approval, so that a retry is no new lottery."""
 
     passes: int = 0
-    # If all of those failures were timeouts, this is the longest. A pass that takes longer shows that none
-    # hung.
+    # If all of those failures were timeouts, this is the longest. If the same shards take longer to pass,
+    # none of them hung.
     stopped_after: float = 0.0
-    # If jobs have `paths`, this has the digest and the number of each shard that failed. The passes must run
-    # them.
+    # Each shard that failed has its `ShardResult.place` here. The passes must run those jobs.
+    failed_in: tuple[tuple[str, int], ...] = ()
+    # Release 0.7.0 noted the digest of all jobs and the shard's number in place of that, if jobs had `paths`.
     shards: tuple[tuple[str, int], ...] = ()
 
     def plus(self, other: "PassesOwed") -> "PassesOwed":
@@ -114,11 +115,13 @@ class PassesOwed(Struct, frozen=True, omit_defaults=True, gc=False):
         limits = [each.stopped_after for each in parts]
         stopped_after = max(limits, default=0.0) if all(limits) else 0.0
         shards = tuple(dict.fromkeys(shard for each in parts for shard in each.shards))[-MOST_SHARDS:]
-        return PassesOwed(min(self.passes + other.passes, MOST_PASSES), stopped_after, shards)
+        failed_in = tuple(dict.fromkeys(place for each in parts for place in each.failed_in))[-MOST_SHARDS:]
+        return PassesOwed(min(self.passes + other.passes, MOST_PASSES), stopped_after, failed_in, shards)
 
-    def given(self, longest_pass: float) -> int:
-        """How many are owed once a pass has taken so many seconds."""
-        return 0 if 0 < self.stopped_after < longest_pass else self.passes
+    def given(self, passed: Sequence["ShardResult"]) -> int:
+        """How many are owed once the shards of whole builds have passed with these results."""
+        slower = {each.place for each in passed if 0 < self.stopped_after < each.seconds}
+        return 0 if slower and slower.issuperset(self.failed_in) else self.passes
 
 
 NOTHING_OWED = PassesOwed()
@@ -475,13 +478,25 @@ class ShardResult(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
     silence: float | None = None
     # The job was asked for these tests by name, and says that it ran them and saw them pass.
     confirmed: tuple[str, ...] = ()
-    # A timeout lists all shards of its job, since any of them may run the quiet test on main.
+    # These are the `Job.identity`, and the shard's number within that job. A team's own CI gives neither.
+    job: str = ""
+    job_shard: int = 0
+    # Release 0.7.0 gave neither too. Its timeouts list all shards of their job instead.
     job_shards: tuple[int, ...] = ()
     # If a later leader found the job still running, this is that leader's epoch.
     greeted_by: int = 0
     # The job saw these quarantined tests pass, and these fail. Each is a place in the list that it was given.
     quarantined_passes: tuple[int, ...] = ()
     quarantined_failures: tuple[int, ...] = ()
+
+    @property
+    def job_name(self) -> str:
+        return self.job.rpartition("@")[0]
+
+    @property
+    def place(self) -> tuple[str, int]:
+        """Its job's name and its number there, which no edit of another job, or of a limit, changes."""
+        return self.job_name, self.job_shard
 
     @property
     def cause(self) -> str:
@@ -682,9 +697,19 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
         return [each for each in planned if each not in self.skipped] if self.skipped else planned
 
     @property
+    def failed_in(self) -> tuple[tuple[str, int], ...]:
+        """This and the next two say of its failure what the fields of `PassesOwed` do."""
+        return (self.failure.place,) if self.failure and self.failure.job else ()
+
+    @property
     def owed_shards(self) -> tuple[tuple[str, int], ...]:
-        """The shard that failed, in the form of `PassesOwed.shards`, if jobs have `paths`."""
-        return ((self.job, self.failure.shard),) if self.is_scoped and self.failure else ()
+        failure = self.failure
+        return ((self.job, failure.shard),) if self.is_scoped and failure and not failure.job else ()
+
+    @property
+    def stopped_after(self) -> float:
+        stopped = (each for each in self.results if each.outcome != "passed" or not each.job)
+        return max((each.seconds for each in stopped), default=0.0)
 
     def runs_jobs_of(self, other: "Build") -> bool:
         """Whether it skips none that the other runs. One that has yet to be scoped asks for nothing."""

@@ -53,6 +53,8 @@ class Elected(Fact, frozen=True):
     thresholds: Thresholds = Thresholds()
     # No job in its configuration leaves `sealed` unset.
     jobs_say_sealed: bool = False
+    # If the state has `recent_passes`, each of their shards has its job's identity and its number there.
+    shard_jobs: tuple[tuple[str, int], ...] | UnsetType = UNSET
 
 
 class Configured(Fact, frozen=True):

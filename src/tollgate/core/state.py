@@ -137,7 +137,9 @@ class State(Struct, kw_only=True, dict=True):
     blame_from: int = 0
     # It counts the builds that were ever excused, so that a reader can tell when there are more.
     excused_count: int = field(default=0, name="excused")
-    # Each shard of main's jobs has its recent passes here, which give its limit for hangs.
+    # By a job's identity and then by its shard, these recent passes give the limits for hangs.
+    passes_by_job: dict[str, dict[int, RecentPasses]] = field(default_factory=dict)
+    # Release 0.7.0 kept them by their numbers among main's shards. The next `Elected` moves them.
     recent_passes: dict[int, RecentPasses] = field(default_factory=dict, name="passes")
     # A commit that failed by a timeout gets so many times that limit if it is approved again.
     patience: dict[str, int] = field(default_factory=dict)
@@ -470,7 +472,7 @@ class State(Struct, kw_only=True, dict=True):
         if not (change.id in self.indexes.with_failures or change.inherited.passes or change.owed_by_tree):
             return 0
         counted = self._tally(candidate)
-        earlier = change.owed_besides(candidate.tree).given(counted.longest_pass)
+        earlier = change.owed_besides(candidate.tree).given(counted.results)
         owed = max(0, counted.owed + earlier - counted.passes)
         return owed - self.passes_on_top(candidate, owed)
 
@@ -509,9 +511,8 @@ class State(Struct, kw_only=True, dict=True):
         """
         if deciding.reason not in ("tests", "timeout"):
             return NOTHING_OWED
-        return PassesOwed(
-            MOST_PASSES, deciding.seconds if deciding.reason == "timeout" else 0.0, deciding.owed_shards
-        )
+        stopped_after = deciding.stopped_after if deciding.reason == "timeout" else 0.0
+        return PassesOwed(MOST_PASSES, stopped_after, deciding.failed_in, deciding.owed_shards)
 
     def _tally(self, candidate: Candidate) -> Tally:
         """Weighs its results, and its change's failures on an equal tree, though those builds are void."""
@@ -532,9 +533,15 @@ class State(Struct, kw_only=True, dict=True):
     def _failures_of_twins(self, candidate: Candidate) -> Iterator[Build]:
         for build in self.builds_of(self.changes.get(candidate.change or 0, candidate)):
             is_another = build.state == "failed" and build.candidate != candidate.id
-            is_alike = is_another and build.job in self.sets_of(candidate)
+            is_alike = is_another and self._counts_under(build.job, candidate)
             if is_alike and self.candidates[build.candidate].tree == candidate.tree:
                 yield build
+
+    def _counts_under(self, digest: str, candidate: Candidate) -> bool:
+        """Whether a failure of those jobs counts against its tree. An edit of them wipes out none."""
+        if self.thresholds.is_strict_on_luck and not candidate.is_waived:
+            return True
+        return digest in self.sets_of(candidate)
 
     # ── Indexes and ids, across the gaps that restores leave. ──
 

@@ -45,6 +45,8 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     # With quicker jobs, most of a wait is for merges, checkouts and pushes.
     least_run_seconds: float = 30.0
     remembered_flaky_tests: int = 500
+    # The limits for hangs are kept for so many definitions of jobs, those that passed last.
+    remembered_jobs: int = 1200
     # So many commits that failed by a timeout get a longer limit if they are approved again.
     remembered_timeouts: int = 100
 
@@ -53,6 +55,9 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     # So many of those failures are forgiven for each that an outage explains, and for each like one of a
     # control.
     forgiven_failures: int = 4
+    # Only evidence of the same kind and job forgives a failure, and a change owes for its failures whatever
+    # voids their tree. Release 0.7.0 did neither.
+    is_strict_on_luck: bool = False
     # The longest pass beyond this is never forgotten. It is the fixed limit of a job.
     long_pass_seconds: float = 7200.0
 
@@ -73,4 +78,4 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
 
 
 # Each new term records these. The verdicts of a term that knew no appeals get none in a replay.
-THRESHOLDS = Thresholds(passes_to_overturn=11)
+THRESHOLDS = Thresholds(passes_to_overturn=11, is_strict_on_luck=True)

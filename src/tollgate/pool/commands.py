@@ -1,7 +1,7 @@
 """Writes the messages that start a shard, with all that earlier builds have taught the leader.
 
-That is each shard's limit for hangs, and the `Precautions` that a job needs to run undisturbed. A side build
-brings its own jobs, and gets neither.
+That is each job's limit for hangs, and the `Precautions` that it needs to run undisturbed. A side build
+brings its own jobs, and gets only their limits.
 """
 
 from collections.abc import Callable, Iterable
@@ -12,7 +12,7 @@ from tollgate.base.config import Config, Job, is_undeclared
 from tollgate.base.gates import Tenant, aliases_of
 from tollgate.base.jobs_file import JobSet
 from tollgate.core.effects import Dispatch, SideBuildRun
-from tollgate.core.health.hangs import UNLEARNT, HangLimit
+from tollgate.core.health.hangs import HangLimit
 from tollgate.core.outcomes import Lost
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.labels import Labels
@@ -67,24 +67,30 @@ class _Shards:
     """The shards of one set of jobs, by number."""
 
     def __init__(self, digest: str, config: Config) -> None:
-        self.digest, self.config, self.focusing = digest, config, config.focusing_shards
+        self.digest, self.focusing = digest, config.focusing_shards
         self.jobs = [(job, shard) for job in config.voting_jobs for shard in range(job.shards)]
         self.labels = [Labels(job.labels) for job, _ in self.jobs]
 
 
 class CommandWriter:
-    def __init__(self, config: Config, epoch: int, hang_limit: Callable[[int], HangLimit]) -> None:
+    def __init__(self, config: Config, epoch: int, hang_limit: Callable[[Job], HangLimit]) -> None:
         self._config, self._epoch, self._hang_limit = config, epoch, hang_limit
         # By digest, the latest sets that came from a jobs file.
         self._sets: dict[str, _Shards] = {}
+        # Each job has the limit that its shards were last given.
+        self._limits: dict[Job, HangLimit] = {}
         self.follow_jobs(config.job_digest, config)
         self._aliases = aliases_of(config.repo.branch, config.default_branch)
         self.precautions = Precautions()
 
     def follow_jobs(self, digest: str, of_main: Config) -> None:
-        """Only main's jobs have learnt limits."""
         self._main = _Shards(digest, of_main)
-        self._limits = [self._hang_limit(shard) for shard in range(of_main.shards)]
+        self._limits.clear()
+
+    def limit_of(self, job: Job) -> HangLimit:
+        if not (limit := self._limits.get(job)):
+            limit = self._limits[job] = self._hang_limit(job)
+        return limit
 
     def _shards_of(self, jobs: JobSet | None) -> _Shards:
         if not jobs or jobs.digest == self._main.digest:
@@ -92,6 +98,7 @@ class CommandWriter:
         if jobs.digest not in self._sets:
             if len(self._sets) >= REMEMBERED_SETS:
                 del self._sets[next(iter(self._sets))]
+                self._limits.clear()
             self._sets[jobs.digest] = _Shards(jobs.digest, self._config.with_jobs(jobs.jobs))
         return self._sets[jobs.digest]
 
@@ -105,7 +112,7 @@ class CommandWriter:
             job_digest=shards.digest,
             epoch=self._epoch,
             offer=offer,
-            limit=self._limits[shard] if shards is self._main else UNLEARNT,
+            limit=self.limit_of(job),
             gate=self._config.gate,
         )
         return Start(
@@ -134,18 +141,21 @@ class CommandWriter:
         return [jobs[shard][0] for shard in request.shards]
 
     def note_lack(self, held: Held, lost: Lost, now: float) -> None:
-        if shards := self._main if self._is_of_main(held) else self._sets.get(held.job_digest):
-            self.precautions.learn(shards.jobs[held.shard][0].name, held.tree, lost.needs, now)
+        if job := self._job_of(held):
+            self.precautions.learn(job.name, held.tree, lost.needs, now)
 
-    def _is_of_main(self, held: Held) -> bool:
-        return held.job_digest == self._main.digest or not self._config.repo.jobs_file
+    def _job_of(self, held: Held) -> Job | None:
+        """It is unknown if an earlier leader started it with other jobs than main's."""
+        is_of_main = held.job_digest == self._main.digest or not self._config.repo.jobs_file
+        shards = self._main if is_of_main else self._sets.get(held.job_digest)
+        return shards.jobs[held.shard][0] if shards else None
 
     def new_limit(self, held: Held) -> Limit | None:
         """The command that a running shard needs, if its limit is out of date."""
-        if not self._is_of_main(held):
+        if held.limit is None or held.outcome or not (job := self._job_of(held)):
             return None
-        limit = self._limits[held.shard]
-        if held.limit is None or held.outcome or held.limit == limit or held.limit.is_close(limit):
+        limit = self.limit_of(job)
+        if held.limit == limit or held.limit.is_close(limit):
             return None
         return Limit(build=held.build, limit=limit, gate=held.gate)
 
@@ -154,18 +164,14 @@ class CommandWriter:
             return None
         return Greet(build=held.build, epoch=self._epoch, gate=held.gate)
 
-    def relearn_limits(self, ended: Held) -> set[int]:
-        """The shards whose limits this one's result has changed."""
-        if not (self._is_of_main(ended) and self._relearn_limit(ended.shard)):
-            return set()
-        return {ended.shard, *filter(self._relearn_limit, self._main.config.job_shards(ended.shard))}
-
-    def _relearn_limit(self, shard: int) -> bool:
-        """Whether it changed. Only a marked change counts: it goes to every worker that runs that shard."""
-        limit = self._hang_limit(shard)
-        if limit == self._limits[shard] or limit.is_close(self._limits[shard]):
+    def relearn_limit(self, ended: Held) -> bool:
+        """Whether this result has changed its job's limit. Only a marked change is worth sending round."""
+        if not (job := self._job_of(ended)):
             return False
-        self._limits[shard] = limit
+        before, limit = self.limit_of(job), self._hang_limit(job)
+        if limit == before or limit.is_close(before):
+            return False
+        self._limits[job] = limit
         return True
 
 
@@ -186,7 +192,9 @@ def _grouped(dispatch: Dispatch, ticket: Ticket, labels: list[Labels]) -> Reques
     return request
 
 
-def side_start(config: Config, epoch: int, request: Request, shard: int, offer: int) -> Start:
+def side_start(
+    config: Config, epoch: int, limit_of: Callable[[Job], HangLimit], request: Request, shard: int, offer: int
+) -> Start:
     dispatch = request.dispatch
     job, job_shard = _shards(dispatch)[shard]
     start = Start(
@@ -197,6 +205,7 @@ def side_start(config: Config, epoch: int, request: Request, shard: int, offer: 
             job_digest="",
             epoch=epoch,
             offer=offer,
+            limit=limit_of(job),
             gate=config.gate,
         ),
         attempt=dispatch.attempt,

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence, Set
 from typing import Protocol
 
+from tollgate.base.config import Job
 from tollgate.core.health.hangs import HangLimit
 from tollgate.core.model import LabelLimit, Seat, Symptom
 from tollgate.core.outcomes import ShardOutcome
@@ -38,8 +39,8 @@ class PoolListener(Protocol):
     def give_way(self, workers: int, among: set[int] | None = None) -> None:
         """Another gate is owed so many of this one's workers. Builds should be cancelled to free them."""
 
-    def hang_limit(self, shard: int) -> HangLimit:
-        """Returns the limit that follows from the passes of that shard so far."""
+    def hang_limit(self, job: Job) -> HangLimit:
+        """Returns the limit that follows from the passes of that job so far."""
 
     def changes_in(self, build: int) -> Set[int] | None:
         """Returns the build's changes that have not merged, or None if it is forgotten.

@@ -77,7 +77,7 @@ class WorkerReconciler:
         self._lease = config.cluster.worker_lease_seconds
         self._listener, self._send = listener, send
         self.commands = CommandWriter(config, epoch, listener.hang_limit)
-        self._side_start = partial(side_start, config, epoch)
+        self._side_start = partial(side_start, config, epoch, self.commands.limit_of)
         self.roster = Roster(config.shards, config.voting_jobs)
         self.roster.learn_labels({*config.job_limits.labels})
         self.placements = Placements()
@@ -297,8 +297,8 @@ class WorkerReconciler:
         else:
             self._note_loss(placement, held, outcome)
         self._listener.shard_reported(placement.build, shard, seat, outcome, held.greeted_by)
-        if not placement.is_side_build:
-            self._relearn_limits(held)
+        if not placement.is_side_build and self.commands.relearn_limit(held):
+            self._to_compare += self.placements.by_worker
 
     def _note_loss(self, placement: Placement, held: Held, lost: Lost) -> None:
         self._mark_lost(placement)
@@ -319,12 +319,6 @@ class WorkerReconciler:
             names_a_test = isinstance(outcome, Failed) and outcome.test
             self._health.failed(
                 build, machine, "test" if names_a_test else "machine", f"build {build} failed"
-            )
-
-    def _relearn_limits(self, ended: Held) -> None:
-        if changed := self.commands.relearn_limits(ended):
-            self._to_compare += (
-                name for name, (_, held) in self.placements.by_worker.items() if held in changed
             )
 
     # Workers that went away.

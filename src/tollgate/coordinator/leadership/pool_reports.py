@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 
+from tollgate.base.config import Job
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.gate import Gate
@@ -79,8 +80,8 @@ class PoolReports:
     def give_way(self, workers: int, among: set[int] | None = None) -> None:
         self._engine.submit(Gate.give_way, workers, among)
 
-    def hang_limit(self, shard: int) -> HangLimit:
-        return self._engine.view.hang_limit(shard)
+    def hang_limit(self, job: Job) -> HangLimit:
+        return self._engine.view.hang_limit(job)
 
     def changes_in(self, build: int) -> set[int] | None:
         return self._engine.view.changes_in(build)

@@ -1,8 +1,11 @@
 """The transitions of `State.main_trouble`, and the excuses that follow. Only `apply` calls these."""
 
+from collections.abc import Sequence
+
 from tollgate.core.health import outages
+from tollgate.core.health.hangs import RecentPasses
 from tollgate.core.health.model import MainTrouble
-from tollgate.core.model import Build, Candidate
+from tollgate.core.model import Build, Candidate, ShardResult
 from tollgate.core.proof import controls
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
@@ -150,6 +153,29 @@ def _may_be_excused(state: State, struck: Build) -> bool:
     """Whether a guess may excuse one more build of its tree. With no limit, its proof might never end."""
     own, most = state.chain_builds(state.candidates[struck.candidate]), state.thresholds.most_guessed_excuses
     return struck.kind != "chain" or sum(each.excused_by_guess for each in own) < most
+
+
+def shard_passed(state: State, build: Build, result: ShardResult) -> None:
+    """Learns its job's limit for hangs. A job that tests only what changed has nothing to do on main."""
+    if result.silence is None or build.kind == "main" or build.is_short:
+        return
+    if result.job:
+        shards = state.passes_by_job[result.job] = state.passes_by_job.pop(result.job, {})
+        shards.setdefault(result.job_shard, RecentPasses()).add(
+            result.seconds, result.silence, state.thresholds
+        )
+        if len(state.passes_by_job) > state.thresholds.remembered_jobs:
+            del state.passes_by_job[next(iter(state.passes_by_job))]
+    elif build.job == state.job:
+        passes = state.recent_passes.setdefault(result.shard, RecentPasses())
+        passes.add(result.seconds, result.silence, state.thresholds)
+
+
+def file_passes_by_job(state: State, shard_jobs: Sequence[tuple[str, int]]) -> None:
+    """Keeps the limits for hangs that release 0.7.0 has learnt."""
+    for shard, (job, job_shard) in enumerate(shard_jobs):
+        if passes := state.recent_passes.pop(shard, None):
+            state.passes_by_job.setdefault(job, {})[job_shard] = passes
 
 
 def note_good_run(state: State, failed_test: str | None) -> None:

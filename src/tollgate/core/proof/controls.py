@@ -9,7 +9,7 @@ selects them. See `diffs`.
 from itertools import islice
 
 from tollgate.core.health import outages
-from tollgate.core.model import Build, Candidate, Change
+from tollgate.core.model import Build, Candidate, Change, ShardResult
 from tollgate.core.state import State
 
 # A build with the next longer limit runs at least so many times as long.
@@ -58,15 +58,28 @@ def was_only_slow(state: State, build: Build) -> bool:
         return False
     # Its parent may become main in the very push that would fail it.
     ahead = state.candidates.get(state.candidates[build.candidate].parent or 0, state.root)
-    shards = failure.job_shards or (failure.shard,)
-    silences = [
-        result.silence or 0.0
-        for main in (*state.builds_of(state.root), *state.builds_of(ahead))
-        for result in main.results
-        if result.shard in shards and result.outcome == "passed"
-    ]
-    silences += [state.recent_passes[each].longest_silence for each in shards if each in state.recent_passes]
+    builds = (*state.builds_of(state.root), *state.builds_of(ahead))
+    passed = [result for each in builds for result in each.results if result.outcome == "passed"]
+    silences = _silences_of_its_job(state, failure, passed) or _silences_of_all_jobs(state, passed)
     return failure.silence <= state.thresholds.excused_silence_factor * max(silences, default=0.0)
+
+
+def _silences_of_its_job(state: State, stopped: ShardResult, passed: list[ShardResult]) -> list[float]:
+    """A job's shards count together, since any of them may run the quiet test on main."""
+    if stopped.job:
+        learnt = [*state.passes_by_job.get(stopped.job, {}).values()]
+        passed = [each for each in passed if each.job == stopped.job]
+    else:
+        shards = stopped.job_shards or (stopped.shard,)
+        learnt = [state.recent_passes[each] for each in shards if each in state.recent_passes]
+        passed = [each for each in passed if each.shard in shards]
+    return [*(each.silence or 0.0 for each in passed), *(each.longest_silence for each in learnt)]
+
+
+def _silences_of_all_jobs(state: State, passed: list[ShardResult]) -> list[float]:
+    """A job that has never passed may be one of these, under another name or with an edited command."""
+    learnt = (each for shards in state.passes_by_job.values() for each in shards.values())
+    return [*(each.silence or 0.0 for each in passed if each.job), *(each.longest_silence for each in learnt)]
 
 
 def patience_of_main(state: State) -> int:

@@ -42,7 +42,7 @@ def main_has(state: State, digest: str) -> None:
     if digest == state.job:
         return
     old, new = (_shards_of(state, each) for each in (state.job, digest))
-    # A job that is as it was keeps the limit for hangs that it has learnt.
+    # Only the records of release 0.7.0 fill these, which go by a shard's number.
     learnt = {old[shard]: passes for shard, passes in state.recent_passes.items() if shard < len(old)}
     state.job, state.recent_passes = (
         digest,

@@ -15,7 +15,7 @@ failure before it, unless one change undoes another. `State.selects_all_of` ther
 """
 
 from collections.abc import Iterable, Iterator
-from itertools import islice
+from itertools import chain, islice
 from typing import NamedTuple
 
 from tollgate.base.config import Config
@@ -71,8 +71,8 @@ def left_out(state: State, config: Config, build: Build, called: Called | None) 
     if called is None or build.job != state.job:
         return ()
     jobs = (job for job in config.voting_jobs for _ in range(job.shards))
-    needless = {shard for shard, job in enumerate(jobs) if job.name not in called.by_build}
-    needless.difference_update(*map(config.job_shards, _owed_shards(state, config, build)))
+    needed = called.by_build.union(_owed_jobs(state, config, build))
+    needless = {shard for shard, job in enumerate(jobs) if job.name not in needed}
     others = _repeated_by(state, build) if build.kind == "main" else _to_make_up_for(state, config, build)
     return _left_out_by(build, others, needless)
 
@@ -109,16 +109,19 @@ def _to_make_up_for(state: State, config: Config, build: Build) -> Iterator[Buil
                 yield other
 
 
-def _owed_shards(state: State, config: Config, build: Build) -> Iterator[int]:
+def _owed_jobs(state: State, config: Config, build: Build) -> Iterator[str]:
     """Those that failed an earlier approval, or a tree that was replaced. Its diff may have been wider."""
     for candidate in _landed_by(state, config, build):
         if not (change := state.changes.get(candidate.change or 0)):
             continue
-        owed = [*change.owed_besides(None).shards]
-        for other in state.builds_of(change) if change.id in state.indexes.with_failures else ():
-            is_twin = other.kind == "chain" and state.candidates[other.candidate].tree == candidate.tree
-            owed += other.owed_shards if is_twin and other.candidate != candidate.id else ()
-        yield from (shard for job, shard in owed if job == build.job)
+        own = state.builds_of(change) if change.id in state.indexes.with_failures else ()
+        others = (each for each in own if each.kind == "chain" and each.candidate != candidate.id)
+        twins = [each for each in others if state.candidates[each.candidate].tree == candidate.tree]
+        owed = change.owed_besides(None)
+        yield from (name for name, _ in chain(owed.failed_in, *(each.failed_in for each in twins)))
+        for digest, shard in chain(owed.shards, *(each.owed_shards for each in twins)):
+            if digest == build.job:
+                yield [job for job in config.voting_jobs for _ in range(job.shards)][shard].name
 
 
 def _landed_by(state: State, config: Config, build: Build) -> Iterator[Candidate]:

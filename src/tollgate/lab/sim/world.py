@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from tollgate.base.config import Config
+from tollgate.base.config import Config, Job
 from tollgate.base.errors import Conflict, Unavailable
 from tollgate.base.jobs_file import BadJobsFile, Found, parse_jobs_file
 from tollgate.base.paths import JobMarks
@@ -164,8 +164,8 @@ class Leader:
     def give_way(self, workers: int, among: set[int] | None = None) -> None:
         self.gate.give_way(self._clock(), workers, among)
 
-    def hang_limit(self, shard: int) -> HangLimit:
-        return self.gate.hang_limit(shard)
+    def hang_limit(self, job: Job) -> HangLimit:
+        return self.gate.hang_limit(job)
 
     def changes_in(self, build: int) -> set[int] | None:
         return self.gate.changes_in(build)
