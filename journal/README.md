@@ -139,6 +139,7 @@ A "target" or an "aim" is a figure that the project set out to reach, and "the f
 
 ## Restores
 
+- [restores-set-state](restores-set-state.md): Comparing a restored gate with the live one, and keeping each appeal on the origin as it stands. *Current.*
 - [confirmed-restores](confirmed-restores.md): Classifying a store in a pure function, and why a restored one waits for an admin. *Current.*
 - [undated-requests](undated-requests.md): A request with no date undoes only what it names. *Current.*
 - [restore-speed](restore-speed.md): Restoring with several writes at once. *Current.*

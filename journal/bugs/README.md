@@ -457,6 +457,19 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [new-take-over-merges-every-squash](new-take-over-merges-every-squash.md): A take-over merged another gate's last 2,000 squashes again (0.6.0)
 - [new-take-over-owes-no-main](new-take-over-owes-no-main.md): After a take-over, no build could start (0.6.0)
 - [new-uncompared-store-answers](new-uncompared-store-answers.md): A leader answered from a store that it had never compared with the origin (0.6.0)
+- [295-restore-overturns-a-confirmed-verdict](295-restore-overturns-a-confirmed-verdict.md): A restore of a day-old backup overturned a confirmed verdict
+- [296-restore-withdraws-in-doubt](296-restore-withdraws-in-doubt.md): A restore with one coordinator down withdrew every pending verdict's change
+- [297-restore-drops-a-returned-child](297-restore-drops-a-returned-child.md): A restore dropped a queued child that had returned
+- [298-late-request-after-a-restore](298-late-request-after-a-restore.md): After a restore, a late request undid a withdrawal
+- [299-restore-loses-an-appeals-list-and-jobs](299-restore-loses-an-appeals-list-and-jobs.md): A restore ended the appeals whose quarantine list or jobs the backup lacked
+- [300-overturn-never-pushed](300-overturn-never-pushed.md): An overturn that its leader did not push never reached the origin
+- [266-dry-run-confirms-a-withdrawal](266-dry-run-confirms-a-withdrawal.md): A dry run confirmed a withdrawal, and the change landed after a restore
+- [new-dry-run-mute-without-origin](new-dry-run-mute-without-origin.md): A dry run's new leader gave no answers while the origin was away
+- [new-restore-forgets-an-open-question](new-restore-forgets-an-open-question.md): With Gitea, a restore landed a cancelled pull request
+- [new-restore-forgets-a-queued-trees-failures](new-restore-forgets-a-queued-trees-failures.md): A restore forgot the failures of a queued tree
+- [new-restore-runs-a-cancelled-try](new-restore-runs-a-cancelled-try.md): A try that was cancelled after the backup ran after a restore
+- [new-restore-confirms-out-of-order](new-restore-confirms-out-of-order.md): After a restore, a verdict was confirmed on steps that were out of order
+- [new-archived-twice](new-archived-twice.md): A change was archived twice, which ended the leader's term
 
 ## Upgrades
 

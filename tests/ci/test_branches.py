@@ -132,6 +132,18 @@ async def test_a_restore_revives_no_build_whose_failure_it_has_lost(site, ci, ha
     assert change.build != first.build
 
 
+async def test_a_tree_that_failed_before_a_landing_is_shown_every_file_after_a_restore(site, ci):
+    """The restore voids its builds, which had kept the base on which it failed."""
+    site.configure("ci", selects_tests=True)
+    ahead = await ci.begin()
+    behind = await site.approve(site.host.change("b"))
+    await ci.report(await ci.next(ahead), "failed")
+    await ci.report(ahead, "passed")
+    await site.verdict(1)
+    state = (await catch_up_from(site, await take_backup(site))).leader.engine.state
+    assert state.has_lost_base(behind.id)
+
+
 async def test_an_old_leader_deletes_no_branch_of_the_new_one(site, ci):
     old = await site.elect()
     await site.paused()

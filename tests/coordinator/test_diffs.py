@@ -1,13 +1,16 @@
 """What the leader gives a job that declares `selects_tests`, on real git."""
 
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
 from tests.coordinator.backups import catch_up_from, resume, take_backup
 from tests.coordinator.rig import FakePool, until
-from tests.git.rig import run_git
+from tests.git.rig import FENCE, run_git
 from tollgate.base.config import Job
 from tollgate.coordinator.merging import job_bases
+from tollgate.coordinator.restore.last_seen import LastSeen
 from tollgate.core.gate import Gate
 from tollgate.git import every_file
 
@@ -280,13 +283,14 @@ async def build_after_restore(site, jobs, backup, change):
     return await jobs.last(lambda each: each.change == change.id and each.id not in before)
 
 
-async def lose_a_landing(site, jobs):
-    """Returns the build of the change that is left."""
+async def lose_a_landing(site, jobs, *, trusts_refs=False):
+    """Returns the build of the change that is left. If the refs may be old, it may have failed."""
     first, second = await queue_two(site)
     backup = await take_backup(site)
     await jobs.end(await jobs.of(first), passes=True)
     await site.verdict(first.id)
-    return await build_after_restore(site, jobs, backup, second)
+    with mock.patch.object(LastSeen, "learn_from_peers", mock.AsyncMock(return_value=trusts_refs)):
+        return await build_after_restore(site, jobs, backup, second)
 
 
 @pytest.mark.parametrize("taken", ["after the landing", "in its push", "after the failure", "before both"])
@@ -317,6 +321,27 @@ async def test_a_restore_gives_a_failed_tree_no_narrower_diff(site, jobs, taken)
         assert jobs.tickets[again.id].every_file
 
 
+@pytest.mark.parametrize("by", ["a new merge method", "a merge that differs"])
+async def test_nor_does_anything_else_that_voids_it(site, jobs, by):
+    first, second = await queue_two(site)
+    await jobs.end(await jobs.of(second), passes=False)
+    await jobs.end(await jobs.of(first), passes=True)
+    await site.verdict(first.id)
+    before = jobs.state.next_build
+    if by == "a new merge method":
+        site.configure("repo", merge_method="squash")
+        before = (await site.elect()).leader.engine.state.next_build
+    else:
+        site.current.leader.engine.submit(Gate.assembled, jobs.state.front.id, "another tree")
+    again = await jobs.last(lambda each: each.change == second.id and each.id >= before)
+    assert jobs.tickets[again.id].every_file or "a/test" in jobs.diffs[again.id]
+
+
+async def test_a_restore_widens_nothing_for_a_change_that_has_not_failed(site, jobs):
+    build = await lose_a_landing(site, jobs, trusts_refs=True)
+    assert (jobs.diffs[build.id].keys(), jobs.tickets[build.id].every_file) == ({"b/code"}, False)
+
+
 async def test_a_change_whose_base_is_lost_runs_every_job(site, jobs):
     by_path = (Job(name=name, command="test", paths=(f"{name}/**",)) for name in "ab")
     site.config = replace(site.config, jobs=tuple(by_path))
@@ -326,7 +351,7 @@ async def test_a_change_whose_base_is_lost_runs_every_job(site, jobs):
 async def test_its_controls_and_rebuilds_show_every_file_too(site, jobs, quick_appeals):
     build = await lose_a_landing(site, jobs)
     jobs.failing = build.change
-    await resume(site)
+    await resume(site, confirm=str(build.change))
     assert (await site.verdict(build.change)).state == "failed"
     await jobs.last(lambda each: each.purpose == "rebuild")
     later = [each for each in jobs.state.builds.values() if each.id >= build.id and each.id in jobs.tickets]
@@ -337,10 +362,24 @@ async def test_its_controls_and_rebuilds_show_every_file_too(site, jobs, quick_a
 
 async def test_a_later_change_selects_its_tests_and_so_does_not_carry_it(site, jobs):
     build = await lose_a_landing(site, jobs)
-    await resume(site)
+    await resume(site, confirm=str(build.change))
     later = await site.approve(site.host.commit(site.host.main, {"c/code": "new\n"}))
     await jobs.end(carrier := await jobs.of(later), passes=True)
     assert not jobs.tickets[carrier.id].every_file
     assert not jobs.state.can_land(carrier, jobs.state.candidates[build.candidate])
     await jobs.end(build, passes=True)
     assert [(await site.verdict(id)).build for id in (build.change, later.id)] == [build.id, carrier.id]
+
+
+@pytest.mark.parametrize("backup_is", ["older than the failures", "newer"])
+async def test_a_restore_is_no_new_lottery_for_a_tree_that_has_failed(site, jobs, backup_is):
+    await site.elect()
+    await site.ask(lambda service: service.pause("it stays queued"))
+    change = await site.approve(site.host.change("unsteady"))
+    backup, first = await take_backup(site, "early"), await jobs.of(change)
+    await jobs.end(first, passes=False)
+    owed = jobs.state.passes_lacking(jobs.state.front)
+    await until(lambda: '"debts":{"1"' in site.host.git("log", "-1", FENCE))
+    await catch_up_from(site, await take_backup(site) if backup_is == "newer" else backup)
+    await until(lambda: jobs.state.front)
+    assert jobs.state.passes_lacking(jobs.state.front) == owed == 2

@@ -4,7 +4,7 @@ import pytest
 
 from tests.coordinator.backups import lead_until_caught_up
 from tests.coordinator.history import DAY
-from tests.coordinator.rig import until
+from tests.coordinator.rig import FakePool, until
 from tests.coordinator.test_appeals import forge, withdraw  # noqa: F401
 from tests.coordinator.test_jobs_file import FILE, jobs
 from tests.coordinator.test_quarantine import add
@@ -255,3 +255,27 @@ async def test_a_dry_run_confirms_no_withdrawal_of_a_change_that_a_restore_could
     with pytest.raises(Unavailable, match="once the gate is live"):
         await leader.service.withdraw(failed)
     assert not (history.state.queue or history.state.may_return(history.state.changes[failed]))
+
+
+async def test_a_deciding_build_that_ran_in_the_backup_ends_after_all_that_the_backup_saw(
+    site, history, monkeypatch
+):
+    """Or an earlier control would pass for the last step of its proof."""
+    failed = await history.queue(history.commit("bad"))
+    await history.queue(history.commit("good"))
+    backups, state, report = {}, history.state, FakePool._report
+
+    def once_backed_up(pool, id, *rest):
+        site.farm.held = id not in backups
+        report(pool, id, *rest)
+
+    monkeypatch.setattr(FakePool, "_report", once_backed_up)
+    while state.is_queued(failed.id):
+        await history.rest()
+        running = set(state.live_builds)
+        backups |= dict.fromkeys(running, (await history.back_up(), state.index))
+        await until(lambda: state.live_builds.isdisjoint(running))  # noqa: B023
+    deciding = (await site.change(failed.id)).build
+    backup, index = backups[deciding]
+    await history.come_back(backup)
+    assert history.state.builds[deciding].ended_index > index

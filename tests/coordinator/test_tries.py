@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.coordinator.backups import go_back_to_backup, resume, take_backup
+from tests.coordinator.backups import catch_up_from, go_back_to_backup, resume, take_backup
 from tests.coordinator.rig import PATIENCE_SECONDS, until
 from tollgate.api.tries import TryRequest
 from tollgate.audit.evidence import Ran
@@ -94,6 +94,15 @@ async def test_a_restore_keeps_the_backups_tries_and_uses_no_later_id_again(site
     with pytest.raises(NotFound, match="restore"):
         await read(site, later.id)
     await site.check()
+
+
+async def test_a_restore_runs_no_try_that_may_have_been_cancelled(site):
+    site.farm.held = True
+    await site.elect()
+    tried = await reaches(site, (await ask(site, site.host.change("a"))).id, "running")
+    await catch_up_from(site, await take_backup(site))
+    after = await read(site, tried.id)
+    assert after.state == "cancelled" and "restored" in after.note
 
 
 async def test_the_audit_finds_a_decision_that_rests_on_a_try_and_a_try_that_was_not_confined(site):

@@ -91,7 +91,7 @@ LISTED = {
         ("an ending has every key", "self._again.add(saved.id)", "pass"),
         ("a late explanation is saved", "= Explained | Searched | ", "= "),
         ("a fence may lack endings", "self._state.newest_endings in latest", "True"),
-        ("orders go to the origin", "orders_of(state) if self._has_orders else None", "None"),
+        ("orders go to the origin", " if has_news else None", " if False else None"),
         ("a promotion or a drain needs the origin", "if not await self.until_orders_saved():", "if False:"),
     ],
     "coordinator/landing/queue_pins.py": [

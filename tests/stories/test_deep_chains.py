@@ -35,6 +35,15 @@ def test_a_void_build_that_is_yet_to_be_cancelled_takes_no_result(voided):
     assert [(each.state, each.results) for each in voided.builds("ABCDEF")] == [("cancelled", [])]
 
 
+def test_no_change_is_in_two_batches_for_the_archive(gate):
+    gate.approve("A")
+    gate.world.withdraw(gate.ids["A"])
+    gate.settle()
+    core = gate.world.gate
+    core.archived(batch := core.archivable(10))
+    assert batch.changes and not core.archivable(10).changes
+
+
 def test_a_change_is_not_archived_before_its_builds_are_cancelled(gate, monkeypatch):
     monkeypatch.setattr(ledger, "CANCELLED_AT_ONCE", 0)
     gate.approve("A")

@@ -9,7 +9,7 @@ import msgspec
 from tollgate.core import records as r
 from tollgate.core.appeals import apply_appeals, apply_restores
 from tollgate.core.health import apply_health
-from tollgate.core.landing import endings, urgency
+from tollgate.core.landing import debts, endings, urgency
 from tollgate.core.losses import ci_losses
 from tollgate.core.losses import lost_builds as losses
 from tollgate.core.model import (
@@ -91,7 +91,8 @@ def apply(state: State, record: r.Record) -> None:
         case r.Awaited():
             state.awaited_instead = record.change
         case r.Voided():
-            _void(state, [record.candidate], record.why)
+            with diffs.keeping_bases(state):
+                _void(state, [record.candidate], record.why)
 
         # Changes, from their approval to their verdict and its appeal.
         case r.Approved():
@@ -148,6 +149,8 @@ def apply(state: State, record: r.Record) -> None:
             apply_jobs.configured(state, record)
             state.merge_method = record.merge_method
             tree = state.root.tree if state.main else None
+            if state.thresholds.is_strict_on_luck:
+                diffs.lose_bases(state)
             _new_root(state, record.root, state.main, tree, "the job definitions or the merge method changed")
         case r.JobsDefined():
             apply_jobs.defined(state, record)
@@ -171,6 +174,8 @@ def apply(state: State, record: r.Record) -> None:
             state.quarantine.listings.setdefault(record.version, {}).update(record.tests)
         case r.AftermathsSaved():
             apply_restores.saved(state, record)
+        case r.DebtsRecovered():
+            debts.recovered(state, record)
         case r.CaughtUp():
             _end_restore(state, record)
         case r.EndingsSaved():
@@ -538,6 +543,8 @@ def _recover_build(state: State, build: Build, record: r.Recovered) -> None:
             for name in ("state", "reason", "note", "attempt", "skipped", "seats", "started_at", "ended_at"):
                 setattr(build, name, getattr(told, name))
             build.results, build.ci = list(told.results), told.ci or build.ci
+            # It ended in the lost records, and so after every build that the backup had seen end.
+            build.ended_index = state.index
         candidate = state.candidates[build.candidate]
         _set_tree(state, candidate, record.ending.tree)
         candidate.conflicts = record.ending.conflicts
@@ -589,8 +596,6 @@ def _move_main(state: State, record: r.MainMoved) -> None:
     why = f"main was moved to {record.commit[:12]} from outside"
     with _keeping_failures(state):
         _new_root(state, record.root, record.commit, record.tree, why)
-    if state.recovered_landing:
-        diffs.lose_bases(state)
     state.recovered_landing = None
     # Only records from before format 4 have these.
     for id, covers in record.covers.items():

@@ -250,7 +250,7 @@ class Change(Approval, kw_only=True):
     owed_by_tree: dict[str, PassesOwed] = field(default_factory=dict)
     # This is the oldest base on which it had failed when a promotion voided that build. See `diffs`.
     kept_base: "Base | None" = None
-    # It was queued across a restore that lost a landing, so nobody knows on which base it may have failed.
+    # Its tree may have failed, on a base that a restore or an edit of the server's file has lost.
     has_lost_base: bool = False
     # If it did not merge, these commits of `covers` landed while it was queued.
     landed_meanwhile: tuple[str, ...] = ()

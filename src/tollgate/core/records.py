@@ -16,6 +16,7 @@ from tollgate.core.model import (
     Ending,
     Focus,
     Landing,
+    PassesOwed,
     Pause,
     PauseKind,
     Probe,
@@ -147,6 +148,14 @@ class ListRecovered(Fact, frozen=True):
 
     version: str
     tests: Listing
+
+
+class DebtsRecovered(Fact, frozen=True):
+    """These queued changes owe so many more passes, for failed builds that the restore has lost."""
+
+    debts: dict[int, PassesOwed]
+    # Nobody knows on which base they failed. See `diffs`.
+    loses_bases: bool
 
 
 class CaughtUp(Fact, frozen=True):
@@ -738,6 +747,7 @@ Record = (
     | Recovered
     | AftermathRecovered
     | ListRecovered
+    | DebtsRecovered
     | CaughtUp
     | EndingsSaved
     | AftermathsSaved

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple, NoReturn
 
 import structlog
+from msgspec.structs import replace
 
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.restore.admin_commands import lack_something, orders_of
@@ -16,7 +17,8 @@ from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.appeals.aftermath import aftermath_of, all_unsaved, is_unsaved, saving
 from tollgate.core.gate import Gate
-from tollgate.core.model import Aftermath, Ending, Landing
+from tollgate.core.landing.debts import debts_of, has_grown
+from tollgate.core.model import Aftermath, Ending, Landing, PassesOwed
 from tollgate.core.records import EndingsSaved, Explained, KeyAdded, Record, Searched
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.endings import ended_changes
@@ -32,7 +34,7 @@ ENDING_SECONDS = 5.0
 PACED_TURNS = 3
 ENDINGS_A_PUSH, FEW_ENDINGS = 500, 20
 RETRY_SECONDS = 5.0
-# Between pushes, the search for appeals that have news rests for this multiple of the time that it took.
+# Between pushes, the search for news of appeals and debts rests for this multiple of the time that it took.
 REST_FACTOR = 200
 
 _Revision = Explained | Searched | KeyAdded
@@ -69,7 +71,8 @@ class Outbox:
         # It is set when an answer has waited in vain. No read then waits until a push has got through.
         self._overdue = False
         self._lander_is_due = lander_is_due
-        # The appeals were last compared with the origin's at this index, and may be again at this time.
+        # The last search for news found these debts at this index. The next may come at this time.
+        self._debts: dict[int, PassesOwed] = {}
         self._compared_index, self._compare_at = 0, 0.0
 
     @property
@@ -84,8 +87,10 @@ class Outbox:
     @property
     def is_empty(self) -> bool:
         if time.monotonic() >= self._compare_at:
-            self._find_news_of_appeals()
-        return not (self._state.unsaved or self._again or self._has_orders)
+            self._look_for_news()
+        # Under a pace, a push for debts alone would hold up a landing. They go with the next push.
+        has_debts = has_grown(self._debts, self._saved_orders.debts) and not self._mirror.pace.gap_seconds
+        return not (self._state.unsaved or self._again or self._has_orders or has_debts)
 
     @property
     def is_awaited(self) -> bool:
@@ -108,10 +113,11 @@ class Outbox:
             return None
         return "the origin may lack the latest pause, promotion or drain: a restore would then lose it"
 
-    def _find_news_of_appeals(self) -> None:
+    def _look_for_news(self) -> None:
         if self._compared_index != self._state.index:
             began, self._compared_index = time.monotonic(), self._state.index
             self._again |= all_unsaved(self._state)
+            self._debts = debts_of(self._state)
             self._compare_at = began + REST_FACTOR * (time.monotonic() - began)
 
     def write_again(self, ids: Iterable[int]) -> None:
@@ -210,13 +216,14 @@ class Outbox:
         """Gathers what the next push takes along. Endings that nobody may be told of yet come first."""
         state = self._state
         self._revised.clear()
-        self._find_news_of_appeals()
+        self._look_for_news()
         ids = heapq.nsmallest(
             min(self._most_endings, ENDINGS_A_PUSH), self.due, key=lambda id: (id not in state.unsaved, id)
         )
         # Unless it is delivered, the next is smaller. This one may be too large for a hook or a proxy.
         self._most_endings = max(FEW_ENDINGS, len(ids) // 2)
-        orders = orders_of(state) if self._has_orders else None
+        has_news = self._has_orders or self._debts != self._saved_orders.debts
+        orders = replace(orders_of(state), debts=self._debts) if has_news else None
         changes = [change for change in await self._archive.changes(ids) if change.state != "queued"]
         # These were pinned, and never recorded.
         self._again -= set(ids).difference(change.id for change in changes)

@@ -23,7 +23,8 @@ from tollgate.coordinator.storage.identity import Identity
 from tollgate.core import records as r
 from tollgate.core.explain.id_lists import listed
 from tollgate.core.gate import REACHED_AT_ONCE, Gate
-from tollgate.core.model import MOST_FORCED_OFF, Approval, Change, Ending
+from tollgate.core.landing.debts import debts_of
+from tollgate.core.model import MOST_FORCED_OFF, NOTHING_OWED, Approval, Change, Ending, PassesOwed
 from tollgate.core.requests import Requests, queued_as
 from tollgate.core.state import BUILD_ID_GAP
 from tollgate.git.commits import LandingCommit
@@ -43,7 +44,7 @@ CHANGE_ID_GAP = 100_000
 EVENT_INDEX_GAP = 10**9
 # Anyone can write a trailer. One whose id is further ahead than so many gaps is not believed.
 MOST_GAPS = 20
-ENDINGS_AT_ONCE = 500
+ENDINGS_AT_ONCE, DEBTS_AT_ONCE = 500, 200
 MOST_UNNAMED_SHOWN = 10
 
 
@@ -115,7 +116,7 @@ class Recovery:
         Returns the present main if the fence told of a forced push since the backup. What main has lost up to
         there is then on record, and to compare it with the backup's main would date that loss anew.
         """
-        state = self._state
+        state, backups_debts = self._state, debts_of(self._state)
         lost_ids = range(state.known_below or state.next_change, state.next_change)
         for record in appeals.revisions(state, trace.endings, self._now()):
             self._write(record)
@@ -155,7 +156,9 @@ class Recovery:
         explained = {ending.change.merged_as for ending in trace.endings}
         unnamed = [each for each in trace.unnamed if each.commit not in explained]
         forced_off = await self._lost_meanwhile(trace.fence, main_now)
+        self._recover_debts(trace, backups_debts, has_lost_a_landing=bool(landed))
         self._engine.submit(Gate.ci_reports_lost)
+        self._engine.submit(_cancel_tries)
         await self._lost_jobs.define(main_now)
         # What follows then goes in one append. Half of the orders would pass for all.
         await self._engine.stored()
@@ -181,6 +184,22 @@ class Recovery:
         self._write(r.CaughtUp(self._now(), landed, tuple(untraced)))
         is_told = not state.took_over and any(isinstance(each, r.ForcedOff) for each in records)
         return main_now.commit if is_told else None
+
+    def _recover_debts(self, trace: Trace, own: dict[int, PassesOwed], *, has_lost_a_landing: bool) -> None:
+        """`own` are the backup's, which still count. Only its builds tell of bases, and they may be void."""
+        state, told = self._state, trace.fence.orders and trace.fence.orders.debts
+        loses_bases = has_lost_a_landing or any(each.ci for each in state.builds.values())
+        any_may_have_failed = has_lost_a_landing and (told is None or state.stale_refs)
+        failed = state.queue if any_may_have_failed else [*own, *(told or ())]
+        debts = dict.fromkeys(failed if loses_bases else (), NOTHING_OWED)
+        for id, owed in (told or {}).items():
+            if (more := owed.passes - own.get(id, NOTHING_OWED).passes) > 0:
+                debts[id] = replace(owed, passes=more)
+        queued = [each for each in debts.items() if state.is_queued(each[0])]
+        for first in range(0, len(queued), DEBTS_AT_ONCE):
+            self._write(
+                r.DebtsRecovered(self._now(), dict(queued[first : first + DEBTS_AT_ONCE]), loses_bases)
+            )
 
     async def _lost_meanwhile(self, fence: Fence, main: Main) -> list[str]:
         """What was forced off main after the last leader had read it. See `ends_of_lost`."""
@@ -327,6 +346,13 @@ def _as_of_now(pinned: Approval, known: Mapping[int, Change], landed_before: Map
         needs=tuple(id for id in pinned.needs if id not in merged),
         covers=tuple(commit for commit in pinned.covers if commit == pinned.commit or commit not in landed),
     )
+
+
+def _cancel_tries(gate: Gate, now: float) -> None:
+    """Each may have been cancelled in the lost records, since it runs code that nobody has reviewed."""
+    for side in [*gate.state.side_builds.live.values()]:
+        if side.purpose == "try":
+            gate.side_builds.cancel(now, side.id, "the gate was restored: ask again, if it is still wanted")
 
 
 def _epoch(pin: Pin) -> int:

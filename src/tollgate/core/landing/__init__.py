@@ -6,6 +6,7 @@ asked again just before the push. The leader adds only what other servers must c
     landings          turns a policy's proposal into one push, and the push's outcome into records
     endings           what is written on a change when it ends, in the state and for the origin
     tally             how many passes a tree needs once it has failed
+    debts             what the origin keeps of those failures, for a restore
     urgency           which changes may land during an admin's pause
     refusals          fails a change that the git host will not take
 """

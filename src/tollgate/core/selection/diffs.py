@@ -10,8 +10,9 @@ The same tree on the new main might skip the test that failed, and B would land 
 keeps the base on which it failed, and `State.can_land` accepts no pass on a newer one. A promotion
 voids the candidate, so its change then keeps that base, for every build that holds it.
 
-A restore that has lost a landing can't know which trees failed before it. Each change that is queued then has
-lost its base: its builds, controls and rebuilds show every file and run every job, and no other carries it.
+A restore that has lost a landing knows which trees had failed, but not on which base: see `landing.debts`.
+An edit of the server's file cuts them off from their bases too. Their changes' builds, controls and rebuilds
+then show every file and run every job, and no other lands them.
 
 If B undoes A, neither shows against a real base, and B could break what A has mended. So that kind also
 sees the files of each change that the build could land, through a made base if they equal the real one.
@@ -52,7 +53,7 @@ def base_for(state: State, candidate: Candidate, *, if_narrowed: bool = False) -
 
 @contextmanager
 def keeping_bases(state: State) -> Iterator[None]:
-    """Around a promotion. The failed builds stay for as long as their change is queued, and so do bases."""
+    """Around what voids trees that may be made again. Failed builds stay while their change is queued."""
     standing = [*state.subtree(state.root)] if state.selects_tests and state.main else []
     standing = [each for each in standing if not each.void]
     yield
@@ -69,9 +70,11 @@ def forget_bases(state: State) -> None:
 
 
 def lose_bases(state: State) -> None:
-    """Main is about to catch up with lost landings, which voids every build that had a narrower diff."""
-    for id in state.queue:
-        state.changes[id].has_lost_base = True
+    """The same changes are about to be built on a new root, to which no earlier base leads."""
+    standing = state.subtree(state.root) if state.main and state.selects_tests else ()
+    failed = {each.change for each in standing if any(b.may_have_failed for b in state.chain_builds(each))}
+    for change in map(state.changes.__getitem__, state.queue):
+        change.has_lost_base |= change.id in failed or bool(change.kept_base)
 
 
 def stranded(state: State, failed: Candidate, max_carry: int) -> Candidate | None:

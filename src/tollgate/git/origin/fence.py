@@ -10,6 +10,7 @@ from typing import Final, Literal
 import msgspec
 from msgspec import Struct, field
 
+from tollgate.core.model import PassesOwed
 from tollgate.core.quarantine.model import QuarantinedTest
 from tollgate.git.mirror import squash_history as history
 from tollgate.git.mirror.mirror import FENCE, Mirror
@@ -80,6 +81,8 @@ class AdminCommands(Struct, frozen=True, omit_defaults=True):
     main: str = ""
     more_freezes: tuple[Freeze, ...] = ()
     quarantined: tuple[QuarantinedTest, ...] = ()
+    # See `core.landing.debts`. It is None if an earlier release wrote the rest.
+    debts: dict[int, PassesOwed] | None = None
 
     @property
     def freezes(self) -> tuple[Freeze, ...]:
