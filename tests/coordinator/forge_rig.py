@@ -14,6 +14,7 @@ from tests.coordinator.rig import FakePool, until
 from tollgate.api.schemas import ApprovalRequest, RetryRequest
 from tollgate.base.config import Gitea
 from tollgate.coordinator.service import returns
+from tollgate.core.model import Seat, ShardResult
 from tollgate.core.proof.early_verdict import may_fail_early
 from tollgate.forge import bridge
 from tollgate.forge.connection import ForgeClock
@@ -171,7 +172,7 @@ class Forge:
 
 
 class Team:
-    """People at a gate. No build ends but in `decide` and `settle`, so nothing lands while they act."""
+    """People at a gate. The queue's builds end only in `decide` and `settle`, so nothing lands meanwhile."""
 
     def __init__(self, site, monkeypatch, *, has_forge=True):
         self.site, self.host, self.forge = site, site.host, Forge(site.host)
@@ -179,7 +180,8 @@ class Team:
         self.struck: set[int] = set()
         # The builds of these changes don't end.
         self.slow: set[int] = set()
-        self.holds_appeals, site.farm.held = True, True
+        self.holds_appeals = self.wants_early_verdicts = site.farm.held = True
+        self._struck_controls: set[int] = set()
         if has_forge:
             settings = Gitea(url="http://127.0.0.1", repo="a/b", sync_seconds=0.05, hold_seconds=0.05)
             site.config = replace(site.config, gitea=settings)
@@ -196,30 +198,41 @@ class Team:
         class Pool(FakePool):
             live = 200
 
-            def _report(self, id, tree, passes):
-                state = self._listener._engine.state
-                if not (build := state.builds.get(id)):
-                    return
-                is_late = build.is_of_appeal or build.is_kept
-                is_struck = not is_late and not team.struck.isdisjoint(state.members(build))
-                # Three controls meet only the short rule, so the verdict comes before its full proof.
-                earlier = (each for each in state.builds.values() if each.subject == build.subject)
-                is_spare = build.subject and sum(each.state == "passed" for each in earlier) >= 3
-                is_held = team.holds_appeals if is_late else is_spare and team.is_early(state, build.subject)
-                # The outage meets the controls that were under way at its end, so they confirm nothing.
-                if is_late and is_held and build.job_kind == "main":
-                    self._farm.struck.add(id)
-                self._farm.lingers = lambda: bool(is_held or build.change in team.slow)
-                super()._report(id, tree, passes and not is_struck)
+            def _report(self, id, tree, _):
+                state, seat = self._listener._engine.state, Seat(f"worker-{id}", f"machine-{id % 4}")
+                if self._listener.build_started(id, [seat]) and not team.holds(
+                    state, build := state.builds[id]
+                ):
+                    test = team.failed_test(state, build)
+                    outcome = {"outcome": "failed", "test": test} if test else {"outcome": "passed"}
+                    result = ShardResult(shard=0, worker=seat.worker, tree=tree, seconds=1, **outcome)
+                    self._listener.shard_ended(id, result)
 
         return Pool
 
-    def is_early(self, state, suspect):
-        """Whether the gate may fail it before its full proof. Otherwise no control is kept back."""
-        candidates = [
-            state.candidates[id] for id in state.changes[suspect].candidates if id in state.candidates
-        ]
-        return any(may_fail_early(state, each) for each in candidates)
+    def holds(self, state, build):
+        if build.is_of_appeal or build.is_kept:
+            # The outage meets the controls that were under way at its end, so they confirm nothing.
+            if self.holds_appeals and build.job_kind == "main":
+                self._struck_controls.add(build.id)
+            return self.holds_appeals
+        return self.site.farm.held or build.change in self.slow or self._is_spare(state, build)
+
+    def _is_spare(self, state, control):
+        """Three controls meet only the short rule, so a verdict that may come early does."""
+        if not (control.subject and self.wants_early_verdicts):
+            return False
+        passed = sum(
+            (each.subject, each.state) == (control.subject, "passed") for each in state.builds.values()
+        )
+        candidates = filter(None, map(state.candidates.get, state.changes[control.subject].candidates))
+        return passed >= 3 and any(may_fail_early(state, each) for each in candidates)
+
+    def failed_test(self, state, build):
+        """Each outage strikes a test of its own."""
+        if build.is_of_appeal or build.is_kept:
+            return f"test_{build.subject or build.change}" if build.id in self._struck_controls else None
+        return next((f"test_{id}" for id in sorted(self.struck.intersection(state.members(build)))), None)
 
     @property
     def state(self):
@@ -313,8 +326,8 @@ class Team:
         self.site.farm.held = self.holds_appeals = False
         self.slow.clear()
         await until(lambda: not (self.state.queue or self.state.appeals or self.state.unsaved))
-        self.site.farm.held = self.holds_appeals = True
         await self.site.check()
+        self.site.farm.held = self.holds_appeals = True
         files = self.host.git("ls-tree", "--name-only", "main:src").split()
         return {
             each.removesuffix(".txt") for each in files if not each.startswith(("behind", "first", "lines"))

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.coordinator.backups import catch_up_from, resume, take_backup
 from tests.coordinator.rig import Trap, until
+from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict
 
 FILE = "ci/jobs.toml"
@@ -180,6 +181,21 @@ async def test_a_waiver_ends_with_the_parent_that_it_would_otherwise_bring_along
     alone = await site.approve(commit, key="alone")
     assert await jobs_that_decided(site, alone.id) == ["new:test", "old:test"]
     await site.check()
+
+
+@pytest.mark.parametrize("may_return", [False, True])
+async def test_the_withdrawal_of_a_failed_change_ends_its_waiver(site, may_return):
+    await site.elect()
+    site.farm.holds_rebuilds = True
+    commit = site.host.commit(site.host.first, {FILE: jobs("new"), "broken": ""})
+    request = ApprovalRequest(commit=commit, key="first")
+    edit, _ = await site.ask(lambda service: service.approve(request, pull=7 if may_return else None))
+    assert (await site.verdict(edit.id)).may_return == may_return
+    await site.ask(lambda service: service.waive(edit.id, "the old job is broken"))
+    await site.ask(lambda service: service.withdraw(edit.id))
+    site.farm.is_mended = True
+    again = await site.approve(commit, key="again")
+    assert await jobs_that_decided(site, again.id) == ["new:test", "old:test"]
 
 
 async def test_a_gate_whose_main_has_no_file_yet_can_land_the_first(site):

@@ -280,3 +280,21 @@ async def test_an_admins_key_cannot_pass_for_a_pull_requests(team):
         await team.site.approve(team.host.change("A"), "gitea/4000000000/1")
     await team.site.approve(team.host.change("B"), "gitea/nightly")
     assert await team.settle() == {"B"}
+
+
+async def test_a_withdrawn_commit_leaves_the_origin_while_its_verdict_is_pending(team):
+    failed = await team.fail_early(await team.approve(team.host.change("A")))
+    team.host.forget_branches()
+    await team.withdraw(failed)
+    team.site.current.leader._pins.sweep_soon()
+    await until(lambda: not team.host.git("for-each-ref", "--contains", failed.commit))
+    assert (await team.site.change(failed.id)).confirmation == "pending"
+    assert not await team.settle()
+
+
+async def test_a_retry_of_a_layer_keeps_it_behind_its_bottom(team):
+    bottom = await team.propose(team.host.change("bottom"))
+    top = await team.propose(team.host.change("top", bottom.head))
+    await team.fail_early(team.changes_of(bottom.head)[0])
+    retried = await team.retry(await team.decide(*team.changes_of(top.head)))
+    assert [each.commit for each in retried.changes] == [bottom.head, top.head]

@@ -6,6 +6,8 @@ from tests.coordinator.backups import catch_up_from, resume, take_backup
 from tests.coordinator.forge_rig import ADMIN, APPROVER, LINT, Team
 from tests.coordinator.rig import until
 from tollgate.base.errors import Conflict
+from tollgate.base.wording import MAY_RETURN
+from tollgate.migrate.checks import BEFORE_THE_UPGRADE
 
 pytestmark = pytest.mark.usefixtures("quick_appeals")
 WAYS = ["a review", "a command", "a token"]
@@ -151,7 +153,8 @@ async def test_the_layer_that_fell_with_it_returns_each_time(team):
     top = await team.propose(team.host.change("top", bottom.head))
     for _ in range(2):
         await leaves(team, bottom)
-        assert (await team.decide(team.changes_of(top.head)[-1])).may_return
+        fallen = await team.decide(team.changes_of(top.head)[-1])
+        assert fallen.may_return, fallen.verdict
         await comes_back(team, bottom)
         await comes_back(team, top)
     assert await team.settle() == {"A", "top"}
@@ -162,3 +165,38 @@ async def test_a_change_that_the_gate_could_not_see_needs_a_new_request(team):
     await team.site.current.leader.bridge._ownership.outages.note_changes({pull.number: team.forge.now()})
     pull.require()
     assert not await team.settle() and (await team.site.change(left.id)).no_return
+
+
+@pytest.mark.parametrize("way", ["a review", "a token"])
+async def test_one_that_left_under_format_7_is_told_to_ask_again(team, way):
+    pull = await queued(team, way)
+    pull.require(pending=LINT)
+    # This is the record that release 0.7.0 wrote.
+    await team.site.ask(lambda service: service.withdraw(team.state.queue[0], MAY_RETURN + LINT))
+    await team.start()
+    pull.require()
+    await until(lambda: any(BEFORE_THE_UPGRADE in each for each in pull.comments))
+    assert not await team.settle()
+    pull.say("/merge")
+    await until(lambda: team.state.queue)
+
+
+async def test_a_withdrawal_also_ends_a_request_that_came_while_it_was_out(team):
+    left = await leaves(team, pull := await queued(team))
+    await team.has_read(pull)
+    pull.review()
+    await team.withdraw(left)
+    pull.require()
+    await team.has_read(pull)
+    assert not await team.settle()
+
+
+async def test_a_layer_is_not_refused_because_its_bottom_is_out(team):
+    bottom = await queued(team)
+    top = await team.propose(team.host.change("top", bottom.head))
+    bottom.require(pending=LINT)
+    await team.site.ask(lambda service: service.pause("the top stays queued"))
+    await team.site.ask(lambda service: service.withdraw(team.state.queue[0], LINT, for_check=True))
+    clearance = team.site.current.leader.bridge.clearance
+    answer = await clearance._ask(team.changes_of(top.head), reads_main=True)
+    assert answer.waiting and not answer.refused

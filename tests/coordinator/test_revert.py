@@ -211,7 +211,9 @@ async def test_a_change_that_came_from_outside_is_undone_without_what_a_sibling_
 async def test_with_a_forge_only_an_admin_may_revert(site):
     leader = await site.elect()
     id = await landed(site, site.host.change("A"))
-    leader.leader.service.approvals._bridge = mock.AsyncMock(now=float, adopt=bool)
+    leader.leader.service.approvals._bridge = mock.AsyncMock(
+        time_of=float, adopt=bool, require_own_key=mock.Mock()
+    )
     with pytest.raises(Forbidden, match="needs an admin"):
         await leader.service.revert(id, Caller("Ada", "approver"))
     await revert(site, id)

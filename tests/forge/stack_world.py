@@ -251,7 +251,7 @@ class World:
         """Sue may write, and may not merge."""
         return Ruling(mergers=frozenset(people - {"eve", "sue"}))
 
-    async def ruling_if_asked_for(self, number):
+    async def ruling_if_asked_for(self, number, latest):
         is_asked_for = self.proposals[number].asked_at
         return Ruling(pending="a check runs" * (number in self.pending)) if is_asked_for else None
 

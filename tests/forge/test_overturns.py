@@ -158,7 +158,7 @@ def test_a_withdrawal_or_a_cancel_passes_on_to_the_change_that_returned(new_team
     team.gate.check_promises()
 
 
-def test_its_author_is_told_that_it_will_not_return_once_the_jobs_are_edited(github_team, outage):
+def test_it_returns_though_the_jobs_are_edited(github_team, outage):
     team = github_team
     start(team, outage)
     pull = team.open("a.db")
@@ -167,9 +167,8 @@ def test_its_author_is_told_that_it_will_not_return_once_the_jobs_are_edited(git
     config = team.gate.folder / "tollgate.toml"
     config.write_text(config.read_text().replace("service down", "no service"))
     team.restart()
-    assert "the jobs have been edited" in pull.is_told("**Still failed.**")
-    assert not now(team, failed)["may_return"]
-    assert "will not queue it again: the jobs" in team.gate.cli("show", failed["id"]).stdout
+    outage.end()
+    assert overturned(team, failed)["retried_as"] and pull.merged()
     team.gate.check_promises()
 
 

@@ -68,7 +68,7 @@ LISTED = {
     ("coordinator/landing/failed_trees.py", TREES): [
         ("a landing keeps the commits that it fails", "each.id in failing or ", ""),
         ("a verdict keeps its commit", " or self._is_wanted(each.commit)}", "}"),
-        ("a withdrawn commit is let go", "not (is_unwanted or ", "not ("),
+        ("a withdrawn commit is let go", "not (failed.is_called_off or ", "not ("),
         ("what was forced off is let go", " or failed.failed_on in self._off_main", ""),
     ],
     ("coordinator/restore/appeals.py", PENDING): [
@@ -78,7 +78,11 @@ LISTED = {
         ("a new leader saves a confirmation", "self._again |= all_unsaved(self._state)", "pass"),
     ],
     ("coordinator/service/commands.py", PENDING): [
-        ("only a saved confirmation refuses a withdrawal", "ended.upheld_by or ", ""),
+        (
+            "only a saved confirmation refuses a withdrawal",
+            "if is_unsaved(self._engine.state, id):",
+            "if False:",
+        ),
     ],
     ("ci/preparer.py", CI): [("a purged commit is not pushed", "if build.is_spare:", "if False:")],
     ("core/appeals/returns.py", "tests/coordinator/test_held_orders.py"): [

@@ -8,10 +8,8 @@ from msgspec.structs import replace
 
 from tests.stories.story import Story
 from tollgate.base.errors import Conflict
-from tollgate.base.wording import JOBS_EDITED
 from tollgate.core import gate as gate_module
 from tollgate.core import records as r
-from tollgate.core.appeals import rebuilds as rebuilds_module
 from tollgate.core.appeals.model import PASSES_PER_FAILURE
 from tollgate.core.appeals.rebuilds import UNPLACED_SECONDS
 from tollgate.core.model import Symptom
@@ -337,27 +335,20 @@ def test_one_failure_stands_for_every_round_that_a_busy_pool_put_off(begin):
     assert gate.world.state.appeals[failed.id].rounds == [pytest.approx(failed.ended_at + DAY)]
 
 
+@pytest.mark.parametrize("is_good", [False, True])
 @pytest.mark.parametrize("opening_passes", [0, 1])
-def test_under_other_jobs_nothing_is_rebuilt_and_the_appeal_ends(gate, opening_passes):
+def test_under_other_jobs_those_judge_the_tree(gate, opening_passes, is_good):
     failed = fails_in_trouble(gate)
     if opening_passes:
         gate.next_round()
         gate.passes("~B")
-    planned = len(rebuilds(gate))
-    gate.fail_over(jobs=(replace(gate.world.config.jobs[0], command="other"),))
-    assert not gate.world.state.appeals and gate.world.change(failed.id).no_return == JOBS_EDITED
-    gate.wait(2 * DAY)
-    assert len(rebuilds(gate)) == planned
-
-
-def test_an_edit_of_the_jobs_ends_only_some_appeals_in_each_second(gate, monkeypatch):
-    monkeypatch.setattr(rebuilds_module, "MOST_DROPS", 2)
-    for name in "BCD":
-        fails_in_trouble(gate, name)
-    gate.fail_over(jobs=(replace(gate.world.config.jobs[0], command="other"),))
-    assert len(gate.world.state.appeals) == 1
-    gate.wait(1)
-    assert not gate.world.state.appeals
+    gate.fail_over(jobs=(replace(gate.world.config.jobs[0], command="other", shards=2),))
+    if is_good:
+        trouble_ends(gate)
+    gate.hears_appeals()
+    gate.world.check_audit()
+    assert rebuilds(gate)[-1].job == gate.world.state.job
+    assert bool(gate.world.change(failed.id).retried_as) == is_good
 
 
 def test_an_appeal_ends_if_its_last_round_finds_no_spare_workers_for_days(begin):

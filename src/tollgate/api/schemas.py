@@ -238,6 +238,7 @@ class ChangeView(Struct, kw_only=True):
     # It has ended, and the gate might yet queue it again. A withdrawal meanwhile makes it `called_off`.
     may_return: bool = False
     called_off: bool = False
+    called_off_at: float | None = None
     # The change that the gate has queued in its place, or why it will not.
     retried_as: int | None = None
     no_return: str = ""

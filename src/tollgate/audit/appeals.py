@@ -89,7 +89,10 @@ class AppealChecks:
         ]
         # A build from before a pending verdict may pass after it.
         own = [*rebuilds, *(verdict.candidate.passes if verdict.candidate else ())]
-        alike = [each for each in own if each.state == "passed" and _repeats(each, verdict)]
+        jobs_changed_at = max(
+            each["index"] for each in (history.configured or {"index": 0}, *history.restores)
+        )
+        alike = [each for each in own if each.state == "passed" and _repeats(each, verdict, jobs_changed_at)]
         uncached = {each.planned["build"] for each in alike if each.planned.get("is_uncached")}
         spare = len(uncached.intersection(ids)) - PASSES
         is_enough = spare >= 0 and len(alike) > len(uncached)
@@ -167,7 +170,11 @@ def _seconds(build: Build) -> float:
     return float(build.endings[0]["at"] - build.started["at"]) if build.started and build.endings else 0.0
 
 
-def _repeats(rebuild: Build, verdict: Build) -> bool:
+def _repeats(rebuild: Build, verdict: Build, jobs_changed_at: int) -> bool:
+    """If the verdict's jobs may be gone, today's stand in for them."""
+    if verdict.planned["index"] < jobs_changed_at and rebuild.planned["job"] != verdict.planned["job"]:
+        is_whole = rebuild.planned["base"] == verdict.planned["base"] and not rebuild.planned.get("only")
+        return is_whole and rebuild.tree == verdict.tree
     names = ("job", "shards") if rebuild.candidate is verdict.candidate else ("job", "base", "shards")
     is_alike = all(rebuild.planned[name] == verdict.planned[name] for name in names)
     is_alike &= rebuild.skipped <= verdict.skipped

@@ -319,7 +319,11 @@ class History:
             self.queue[id] = None
             self.queue.move_to_end(id, last=False)
 
+    def _on_waiver_ended(self, event: Event) -> None:
+        self.waived.discard(event["commit"])
+
     def _on_withdrawn(self, event: Event) -> None:
+        self.waived.discard(self.commit_of(event["change"]) or "")
         self._end(event["change"], "withdrawn", event)
 
     def _on_arrived(self, event: Event) -> None:

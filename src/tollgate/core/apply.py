@@ -158,6 +158,8 @@ def apply(state: State, record: r.Record) -> None:
             apply_jobs.forgotten(state, record)
         case r.Waived():
             _waive(state, record)
+        case r.WaiverEnded():
+            state.waivers.pop(record.commit, None)
 
         # Terms and restores.
         case r.Elected():

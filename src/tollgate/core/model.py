@@ -285,6 +285,7 @@ class Change(Approval, kw_only=True):
     left_for_check: bool = False
     # It was withdrawn after it had left the queue, while it might have returned.
     is_called_off: bool = False
+    called_off_at: float | None = None
     promoted_by: str = ""
     withdrawn_by: str = ""
     waiver: Waiver | None = None
@@ -855,6 +856,7 @@ class Aftermath(Struct, frozen=True, omit_defaults=True, gc=False):
     replaced_by: int | None = None
     is_in_replacement: bool = False
     is_called_off: bool = False
+    called_off_at: float | None = None
     withdrawn_by: str = ""
     # It is None once the appeal has closed, or if there never was one.
     appeal: OpenAppeal | None = None

@@ -99,6 +99,14 @@ class Waived(Fact, frozen=True):
     waiver: Waiver
 
 
+class WaiverEnded(Fact, frozen=True):
+    """Someone has withdrawn a failed change whose commit had a waiver."""
+
+    change: int
+    commit: str
+    by: str = ""
+
+
 class MainMoved(Fact, frozen=True):
     """Main was first seen, or was moved by someone else. Every build is void."""
 
@@ -311,7 +319,7 @@ class CalledOff(Fact, frozen=True):
 
 
 class AppealDropped(Fact, frozen=True):
-    """The jobs were edited, its last round found no workers in time, or it can't follow its parents back."""
+    """Its tree can't be built again, its last round found no workers in time, or it can't return."""
 
     change: int
     no_return: str = ""
@@ -741,6 +749,7 @@ Record = (
     | JobsDefined
     | JobsForgotten
     | Waived
+    | WaiverEnded
     | MainMoved
     | Reached
     | Restored

@@ -89,6 +89,10 @@ class Requests:
         state = self._state
         if change.is_taken_back:
             return
+        if has_idle_waiver(state, change):
+            self._write(r.WaiverEnded(now, change.id, change.commit, by))
+            if not state.may_return(change):
+                return
         if state.may_return(change) and not for_check:
             self._write(r.CalledOff(now, change.id, note, by))
         else:
@@ -234,6 +238,11 @@ def queued_as(state: State, commit: str) -> Change | None:
     if bringing := not_doomed(state, map(state.changes.__getitem__, state.holders.get(commit, ()))):
         raise Conflict(f"commit {commit} is already inside queued change {bringing[0].id}")
     return None
+
+
+def has_idle_waiver(state: State, change: Change) -> bool:
+    """Whether it has failed, and the next approval of its commit would not have to pass main's jobs."""
+    return change.state == "failed" and change.commit in state.waivers and not state.change_of(change.commit)
 
 
 def later_bringer(state: State, ended: Change) -> Change | None:

@@ -7,12 +7,13 @@ from dataclasses import dataclass
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tollgate.api.schemas import ChangeView
 from tollgate.forge.interface import Commits, Event, Forge, Judged, Pull, Push, Ruling
 from tollgate.forge.messages import comments_by
 from tollgate.forge.outage_windows import ASK_AGAIN, MERGED_UNSEEN, PLEASE_ASK
 from tollgate.forge.ownership import Ownership
 from tollgate.forge.request_log import RequestLog
-from tollgate.forge.terms import Approved, Terms
+from tollgate.forge.terms import Approved, Terms, awaits_check
 from tollgate.forge.timeline import Stop, is_cancel, without_its_merge
 
 # The forge may date a push so much later than it moved the head.
@@ -110,9 +111,11 @@ class Eligibility:
         judged = await self.judge(await self.pulls_of(change.commit))
         return next(filter(None, (self._terms.taking_back(each, change) for each in judged)), "")
 
-    async def ruling_if_asked_for(self, number: int) -> Ruling | None:
+    async def ruling_if_asked_for(self, number: int, latest: ChangeView | None) -> Ruling | None:
+        """`latest` is its head's. The request of one that is out for a check has not been spent."""
         (judged,) = await self.judge([number])
-        return judged.ruling if self._is_asked_for(judged) else None
+        is_out = latest and awaits_check(latest, number) and not self._terms.taking_back(judged, latest)
+        return judged.ruling if is_out or self._is_asked_for(judged) else None
 
     async def last_stop(self, merged: Pull) -> Stop | None:
         """A squash by hand may have been made to keep its commits out of main's history."""

@@ -56,7 +56,7 @@ class Entry:
             if pull.fork and not beneath.obstacle:
                 await self._copy_lfs(pull.fork, pull.head)
         except TollgateError as error:
-            return Beneath(obstacle=str(error))
+            return Beneath(obstacle=str(error), is_pending=isinstance(error, Unavailable))
         return beneath
 
     async def _since_endings(self, pull: Pull, found: Beneath, asked_at: float) -> Beneath:

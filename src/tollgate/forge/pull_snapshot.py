@@ -5,7 +5,7 @@ from functools import cached_property
 
 from tollgate.api.schemas import ChangeView
 from tollgate.forge.interface import Pull, Ruling, Setup
-from tollgate.forge.terms import Terms
+from tollgate.forge.terms import Terms, awaits_check
 from tollgate.forge.timeline import Signal
 
 
@@ -43,11 +43,7 @@ class PullSnapshot:
 
     @property
     def awaits_check(self) -> bool:
-        """Whether its change is out of the queue for a check, and returns once that has ended."""
-        change = self.latest
-        return bool(
-            change and change.left_for_check and change.may_return and change.pull == self.pull.number
-        )
+        return bool(self.latest and awaits_check(self.latest, self.pull.number))
 
     def queued_by(self, signal: Signal) -> ChangeView | None:
         key = self.terms.key(self.pull, signal.event)

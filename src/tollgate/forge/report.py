@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tollgate.api.schemas import ChangeView, Story
-from tollgate.base.wording import MAY_RETURN, NOT_REBUILT
+from tollgate.base.wording import NOT_REBUILT
 from tollgate.forge.interface import CommitStatus, Event
 from tollgate.forge.messages import (
     NOT_LANDED,
@@ -98,8 +98,7 @@ class Report:
             return None
         if snapshot.obstacle:
             return messages.not_queued(snapshot.obstacle, minor=False)
-        # One that left for a check under format 7 has such a note for good, and needs a new request.
-        if change and not (change.note.startswith(MAY_RETURN) and not change.may_return and snapshot.signals):
+        if change:
             return self._overtaken(change) or messages.ending(self._stories[change.id])
         if snapshot.elsewhere:
             return None

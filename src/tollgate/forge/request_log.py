@@ -32,6 +32,8 @@ class _Row(Struct, frozen=True, omit_defaults=True):
     arrival: tuple[str, float] = ("", 0)
     # The last ending that the requests were compared with.
     ending: int = 0
+    # Likewise, the last change that was withdrawn after its ending.
+    called_off: int = 0
     # By writer, the last objection that a webhook told of, or that was made on a twin.
     objections: dict[str, Event] = {}
     # The last change that it ceased to propose, and the note that the change gets if it ends for that.
@@ -141,20 +143,23 @@ class RequestLog:
     ) -> Pull:
         """Voids the requests from before `cause` ended: the change itself, or the one that doomed it.
 
+        If it was withdrawn after that, so are the requests from before its withdrawal.
         Call it before the ending is told. The clocks agree only to a second or so. Within that, a request
         that is there already counts as the earlier, unless it came after the reading that caused the ending.
         """
         owner = self._terms.number_of(change) or pull.number
         if owner != pull.number and (await self._read(owner)).departure == (change.id, change.note):
             return pull
-        if (row := await self._read(pull.number)).ending != change.id:
-            ended_at = self._forge.clock.latest(cause.ended_at or 0)
+        row, called_off = await self._read(pull.number), change.id if change.called_off_at else 0
+        if (row.ending, row.called_off) != (change.id, called_off):
+            ended_at = self._forge.clock.latest(change.called_off_at or cause.ended_at or 0)
             now = pull if is_its_cause else (await self._forge.histories([pull.number]))[0].pull
             # A request for a later head is not about this commit.
             events = now.events if now.head == pull.head else pull.events
             earlier = {each.id: change.id for each in events if may_ask(each) and each.at <= ended_at}
             row = await self._update(
-                pull.number, lambda row: replace(row, ended=earlier | row.ended, ending=change.id)
+                pull.number,
+                lambda row: replace(row, ended=earlier | row.ended, ending=change.id, called_off=called_off),
             )
         return row.marking(pull)
 

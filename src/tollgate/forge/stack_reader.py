@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tollgate.forge import stacks
 from tollgate.forge.eligibility import Eligibility
-from tollgate.forge.interface import LOG_LAG_SECONDS, Commits, Forge, History, Pull, ServiceForBridge
+from tollgate.forge.interface import LOG_LAG_SECONDS, Commits, Forge, History, Pull, Ruling, ServiceForBridge
 from tollgate.forge.ownership import AT_ONCE, Ownership, covers_if_known
 from tollgate.forge.stacks import Beneath, Other, StackSnapshot
 
@@ -90,9 +90,13 @@ class StackReader:
             is_work_on_main=is_by_hand and await self._is_work_on_main(history, seen),
             stop=await self._eligibility.last_stop(theirs) if is_by_hand else None,
             unseen_at=await self._ownership.outages.changed_at([theirs.number]) if is_by_hand else 0,
-            ruling=await self._eligibility.ruling_if_asked_for(theirs.number) if is_partner else None,
+            ruling=await self._ruling_if_asked_for(theirs) if is_partner else None,
             was_a_duplicate=was_a_twin and await self._was_a_duplicate(theirs, seen.pull),
         )
+
+    async def _ruling_if_asked_for(self, pull: Pull) -> Ruling | None:
+        latest = await self._service.latest(pull.head) if pull.head else None
+        return await self._eligibility.ruling_if_asked_for(pull.number, latest)
 
     async def _is_work_on_main(self, history: History, seen: StackSnapshot) -> bool:
         """That of its head, and of each commit that is built on, which a later one may have undone."""

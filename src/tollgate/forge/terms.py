@@ -39,6 +39,11 @@ def left_for_a_check(change: ChangeView) -> bool:
     return change.left_for_check and not change.reason
 
 
+def awaits_check(change: ChangeView, number: int) -> bool:
+    """Whether it is that pull request's, and returns once a check has ended."""
+    return change.left_for_check and change.may_return and change.pull == number
+
+
 def heeds_objections(change: Approved) -> bool:
     """Whether it has returned in the place of an admin's approval of some pull request's head."""
     return bool(change.retry_of and change.asked_at and not change.pull)

@@ -6,5 +6,6 @@ is ignored.
     snapshot          fills in what an old snapshot lacks, when it is loaded
     term              takes the state to a newer format, when a term of that format begins
     endings           reads old endings, which stay on the origin for good
+    checks            reads a change that left for a pending check before format 8
     format_1          moves the refs that release 0.1.0 kept for the whole repository
 """

@@ -31,7 +31,7 @@ class FailedTrees:
     async def review(self) -> None:
         """Call just after the refs are read, so that no push brings back one that a person has deleted."""
         state, mirror = self._state, self._mirror
-        bases = {state.changes[id].failed_on for id in state.appeals} if state.forced_off else set()
+        bases = {state.changes[id].failed_on for id in state.appeals} - {""} if state.forced_off else set()
         known = {each for each in bases if mirror.has(each)}
         outside = await mirror.ancestry.between(known, [state.main]) if known else {}
         self._off_main = bases - known | known.intersection(outside)
@@ -58,5 +58,4 @@ class FailedTrees:
 
     def _needs_its_commit(self, failed: Change) -> bool:
         """What is withdrawn, or rests on what was forced off main, may hold a secret that awaits a purge."""
-        is_unwanted = failed.is_called_off and failed.confirmation != "pending"
-        return not (is_unwanted or failed.failed_on in self._off_main)
+        return not (failed.is_called_off or failed.failed_on in self._off_main)

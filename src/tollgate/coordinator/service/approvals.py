@@ -30,7 +30,7 @@ from tollgate.coordinator.service.views import Views
 from tollgate.core.appeals.model import CHECK_KEY_PREFIX, RETURN_KEY_PREFIX
 from tollgate.core.classes import held_since
 from tollgate.core.classes.membership import Asker, classify, never_held
-from tollgate.core.model import REPLACED_BY_RETRY, REVERT_KEY_PREFIX, Membership
+from tollgate.core.model import REPLACED_BY_RETRY, REVERT_KEY_PREFIX, Change, Membership
 from tollgate.forge.bridge import Bridge
 from tollgate.forge.interface import Pull, VettedApproval
 from tollgate.runtime.tasks import all_of
@@ -152,8 +152,8 @@ class Approvals:
         bridge.require_own_key(
             approval.request.key, is_held_to_pull=by.right != "admin" or bool(approval.pull)
         )
-        # The forge is asked later, so whatever it does not show yet comes after this.
-        # One that has waited its turn was made when it began to wait.
+        # The forge is asked later, so whatever it does not show yet comes after this. One that has waited
+        # its turn was made when it began to wait.
         made_at = held_since.time_of(held) if (held := approval.request.held_since) else math.inf
         approval = approval._replace(asked_at=approval.asked_at or bridge.time_of(made_at))
         if by.right != "admin":
@@ -172,8 +172,6 @@ class Approvals:
             earlier, is_named = each.renews
             if self._bridge and not await self._queries.by_key(each.request.key):
                 await self._bridge.require_not_taken_off(each.within, earlier.approved_at)
-                if not is_named:
-                    await self._bridge.returns.require_standing(earlier)
             asked_at = None if is_named else earlier.asked_at or earlier.approved_at
             approval = VettedApproval(
                 each.request, by.name, earlier.pull, each.needs, each.within, asked_at, since
@@ -197,7 +195,10 @@ class Approvals:
             with contextlib.suppress(Conflict):
                 await self._commands.withdraw(id, REPLACED_BY_RETRY, by)
 
-        objection = partial(self._owners.objection, by)
+        async def objection(change: Change) -> TollgateError | None:
+            refusal = await self._owners.objection(by, change)
+            return refusal or (None if change.id in request.changes else await self._if_taken_back(change))
+
         async with self._guard.changing():
             retried = await carry_out(last := self._make_retry(request))
             replaced, refusals = set[int](), list[str]()
@@ -213,6 +214,16 @@ class Approvals:
             if isinstance(retried, ClassFull):
                 raise retried
             return Retried(changes=retried.changes, skipped=[*retried.skipped, *refusals])
+
+    async def _if_taken_back(self, unnamed: Change) -> Conflict | None:
+        """It has no new request, so its old one must stand. A repeat of the retry finds it renewed."""
+        latest = await self._queries.latest(unnamed.commit) if self._bridge and unnamed.pull else None
+        if self._bridge and latest and latest.id == unnamed.id:
+            try:
+                await self._bridge.returns.require_standing(unnamed)
+            except Conflict as why:
+                return Conflict(f"change {unnamed.id} was not retried: {why}. Name it, if it is to land")
+        return None
 
     async def actions(self, id: int, by: Caller) -> Actions:
         """It offers a retry only if `retry` would take it up."""

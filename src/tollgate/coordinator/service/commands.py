@@ -22,6 +22,7 @@ from tollgate.coordinator.service.late_requests import require_date
 from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.appeals.aftermath import is_unsaved
 from tollgate.core.appeals.returns import in_its_place
 from tollgate.core.landing.urgency import was_named
 from tollgate.core.model import (
@@ -32,7 +33,7 @@ from tollgate.core.model import (
     caseless,
     owners_on_record,
 )
-from tollgate.core.requests import LandingUnderWay, Requests, SeveralPauses, later_bringer
+from tollgate.core.requests import LandingUnderWay, Requests, SeveralPauses, has_idle_waiver, later_bringer
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.pool.executor import Executor
 from tollgate.runtime.tokens import Caller, Forbidden
@@ -95,7 +96,7 @@ class Commands:
             state = self._engine.state
             if change.is_queued or change.id in state.unsaved:
                 offered = Actions(["withdraw", "promote"] if by.right == "admin" else ["withdraw"])
-            elif state.may_land(change):
+            elif state.may_land(change) or has_idle_waiver(state, change):
                 offered = Actions(["retry", "withdraw"])
             else:
                 offered = Actions([] if change.has_merged else ["retry"])
@@ -136,6 +137,8 @@ class Commands:
             if meant.is_taken_back:
                 await self._telling_of_a_push(self._pins.outbox.require_withdrawal(meant.id))
             view = self._views.change(change)
+            if meant.reason and not meant.is_taken_back:
+                return replace(view, verdict=f"{view.verdict}. Its waiver has ended")
             if change.left_for_check and meant.is_taken_back:
                 verdict = f"Change {change.id} has left the queue, and will not return by itself"
                 return replace(view, called_off=True, verdict=verdict)
@@ -154,7 +157,7 @@ class Commands:
 
     async def _require_that_it_stays_out(self, ended: Change) -> None:
         """For one that can't land. Whoever withdraws it must not be led to think that its commit is out."""
-        if (ended.upheld_by or ended.reason == "parent") and not ended.is_taken_back:
+        if not ended.is_taken_back:
             await self._require_saved_as_final(ended.id)
         if not ended.has_merged and (later := later_bringer(self._engine.state, ended)):
             raise Conflict(
@@ -163,11 +166,9 @@ class Commands:
             )
 
     async def _require_saved_as_final(self, id: int) -> None:
-        """A restore would find it pending, and it could return after its author was told otherwise."""
-        # The outbox hears of a confirmation only once that is stored.
-        await self._guard.confirm()
+        """A restore would find its appeal open, and it could return after its author was told otherwise."""
         await self._pins.outbox.until_saved([id])
-        if id in self._pins.outbox.due:
+        if is_unsaved(self._engine.state, id):
             raise Unavailable(f"the origin has yet to take the confirmation of change {id}: try again")
 
     async def _withdrawal_to_hold(self, id: int, note: str, by: Caller) -> HeldWithdrawal | None:

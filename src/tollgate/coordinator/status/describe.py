@@ -38,6 +38,7 @@ from tollgate.core.records import MAIN
 from tollgate.core.side_builds.advice import advice_on
 from tollgate.core.state import State
 from tollgate.core.views import GateView
+from tollgate.migrate.checks import as_of_format_8
 
 OFF_MAIN = "main has since lost that commit"
 MOST_LAST_WORDS = 200
@@ -85,6 +86,7 @@ def describe_change(
     view.advice = tuple(advice_on(gate.state, change, gate.job_sets.main.jobs)) if change.advice else ()
     if change.id in gate.state.off_main:
         change = replace(change, note=OFF_MAIN)
+    change = as_of_format_8(change)
     if change.left_for_check and not change.reason and gate.state.may_return(change):
         change = replace(change, note=MAY_RETURN + change.note)
     if change.state == "merged":
@@ -103,7 +105,7 @@ def describe_change(
         view.confirmation = change.confirmation if change.reason in RUN_REASONS else None
         view.overturned_by, view.retried_as = change.overturned_by, change.retried_as
         view.may_return, view.called_off = has_appeal and is_returnable(change), change.is_called_off
-        view.left_for_check = change.left_for_check
+        view.left_for_check, view.called_off_at = change.left_for_check, change.called_off_at
         view.no_return = "" if change.retried_as else change.no_return
         return view
     ahead = gate.state.position(change)

@@ -55,7 +55,9 @@ def _keep_builds(state: State, suspect: Candidate, appeal: Appeal) -> None:
 
 
 def _opens_a_round(state: State, appeal: Appeal, build: Build) -> bool:
-    is_alike = not state.selects_tests or (build.base, build.skipped) == (appeal.base, appeal.skipped)
+    # Other jobs number their shards in another way.
+    skipped = appeal.skipped if build.job == appeal.job else build.skipped
+    is_alike = not state.selects_tests or (build.base, build.skipped) == (appeal.base, skipped)
     is_alike = is_alike and has_verdicts_list(build, appeal, build.subject or build.change or 0)
     return is_alike and build.job_kind == "chain" and _has_passed(state, appeal, build)
 
@@ -284,6 +286,7 @@ def dropped(state: State, record: r.AppealDropped) -> None:
 def called_off(state: State, record: r.CalledOff) -> None:
     change = state.changes[record.change]
     change.is_called_off, change.no_return, change.withdrawn_by = True, record.note, record.by
+    change.called_off_at = change.called_off_at or record.at
     _bar_children(state, change)
     taken_back(state, change)
 

@@ -9,7 +9,7 @@ import math
 from itertools import filterfalse, islice
 
 from tollgate.base.config import Config
-from tollgate.base.wording import JOBS_EDITED, LIST_LOST
+from tollgate.base.wording import LIST_LOST
 from tollgate.core import records as r
 from tollgate.core.appeals.model import Appeal, is_returnable
 from tollgate.core.appeals.pending import lapses_at, overdue_at, overdue_verdicts
@@ -33,8 +33,6 @@ CI_RESERVE = 0.5
 REST_SHARE = 0.25
 # So many rebuilds start in one step.
 MOST_STARTS = 50
-# An edit of the server's jobs ends every appeal, so many a second.
-MOST_DROPS = 50
 # The proofs of overdue verdicts get one build each even in a full pool, up to one in so many of its builds.
 OVERDUE_ONE_IN = 10
 WHY: dict[Purpose, str] = {
@@ -66,9 +64,8 @@ class Rebuilds:
         # The rounds of these changes have begun, and may lack builds. Those that have passed once come first.
         self._trying: dict[int, None] = {}
         self._opening: dict[int, None] = {}
-        # These failed under other jobs, or a list that is lost, so no build can repeat theirs.
+        # These failed under a quarantine list that is lost, so no build can repeat theirs.
         self._outdated: list[int] = []
-        self._drop_at = 0.0
         self._state.indexes.changed_appeals.update(self._state.appeals, self._live)
         # Spare builds hold so many workers. Those that the pool can't hold, as of this report, get none.
         self._held, self._oversized = 0, ledger.oversized
@@ -86,8 +83,8 @@ class Rebuilds:
                 self.give_up(id, "")
         for id in [each for each in self._pending if lapses_at(self._state, each) <= now]:
             self.give_up(id, OUT_OF_TIME)
-        if self._outdated and self._drop_at <= now:
-            self._drop_outdated()
+        while self._outdated:
+            self.give_up(self._outdated.pop(), LIST_LOST)
         while self._rounds and self._rounds[0][0] <= now:
             self._opening[heapq.heappop(self._rounds)[1]] = None
         crowded_at = next(iter(self._ledger.unplaced.values()), math.inf) + UNPLACED_SECONDS
@@ -120,20 +117,13 @@ class Rebuilds:
     def _shards(self) -> int:
         return self._ledger.job_sets.shards(self._state.job)
 
-    def _drop_outdated(self) -> None:
-        for id in self._outdated[-MOST_DROPS:]:
-            appeal = self._state.appeals.get(id)
-            self.give_up(id, LIST_LOST if appeal and appeal.job == self._state.job else JOBS_EDITED)
-        del self._outdated[-MOST_DROPS:]
-        self._drop_at = self._ledger.now + 1
-
     def _next_moment(self, crowded_at: float) -> float | None:
         heaps = (self._rounds, self._deadlines)
         for heap in heaps:
             while heap and heap[0][1] not in self._state.appeals:
                 heapq.heappop(heap)
         rested_at = self._rest_until if self._rest_until > self._ledger.now else math.inf
-        drop_at = self._drop_at if self._outdated else math.inf
+        drop_at = self._ledger.now + 1 if self._outdated else math.inf
         next_overdue = (overdue_at(self._state, id) for id in self._pending)
         proofs = (at for at in (*next_overdue, *self._pending.values()) if at > self._ledger.now)
         moment = min(
@@ -171,6 +161,8 @@ class Rebuilds:
     def _width(self, id: int) -> int:
         """Its builds each take the room of so many of main's, since they keep the verdict's jobs."""
         appeal = self._state.appeals[id]
+        if not self._state.can_run(appeal.job):
+            return 1
         of_controls = self._ledger.job_sets.shards(appeal.control_job) if appeal.control_job else 0
         return math.ceil(max(appeal.shards, of_controls, 1) / self._shards)
 
@@ -210,8 +202,6 @@ class Rebuilds:
         # However late a restore comes, the last round has yet to run.
         last_due = max(appeal.rounds[-1], state.restored_at)
         heapq.heappush(self._deadlines, (last_due + state.thresholds.appeal_grace_seconds, id))
-        if not state.can_run(appeal.job):
-            self._outdated.append(id)
         if id not in self._live and (suspect := state.candidates.get(appeal.suspect or 0)):
             ahead = state.builds_of(state.candidates[suspect.parent or 0])
             own = (*state.chain_builds(suspect), *(each for each in ahead if each.subject == id))
@@ -273,7 +263,7 @@ class Rebuilds:
 
     def _lacks_a_build(self, id: int) -> bool:
         appeal = self._state.appeals.get(id)
-        if not appeal or appeal.is_won or not self._state.can_run(appeal.job):
+        if not appeal or appeal.is_won:
             return False
         if not appeal.opening:
             return id not in self._live and appeal.rounds[0] <= self._ledger.now
@@ -298,6 +288,8 @@ class Rebuilds:
             0, change.failed_on, also_selects=change.commit if is_control else None, is_bare=is_control
         )
         job = appeal.control_job if is_control and appeal.control_job else appeal.job
+        # The verdict's jobs may have been edited away, perhaps to mend them. Today's then judge its tree.
+        job = job if state.can_run(job) else state.job
         ledger.write(r.Extended(ledger.now, candidate, state.root_id, id, probe=probe))
         planned = r.Planned(
             at=ledger.now,

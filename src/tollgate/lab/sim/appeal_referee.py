@@ -35,6 +35,8 @@ class AppealReferee:
         # By pull request, the ids of its approvals.
         self._of_pull: dict[int, list[int]] = defaultdict(list)
         self.lapsed: set[int] = set()
+        # The server's jobs have been edited since these failed.
+        self._under_other_jobs: set[int] = set()
         # The changes whose verdicts came before the full proof, and have not been confirmed.
         self._early: set[int] = set()
 
@@ -44,6 +46,9 @@ class AppealReferee:
         if tries is not None:
             self._early.add(change)
             self._verdicts[change].has_passed_as_it_failed = any(each.state == "passed" for each in tries)
+
+    def jobs_edited(self) -> None:
+        self._under_other_jobs = {*self._verdicts}
 
     def upheld(self, change: int) -> None:
         self._early.remove(change)
@@ -58,6 +63,7 @@ class AppealReferee:
         has_its_jobs = build.job == (
             control_job if build.purpose == "proof_control" and control_job else verdict.build.job
         )
+        has_its_jobs |= build.purpose == "rebuild" and build.path.last in self._under_other_jobs - self._early
         promise(
             3,
             has_its_jobs and build.base == verdict.build.base and build.is_whole,

@@ -313,6 +313,7 @@ class Referee:
         self._movable_shards = record.get("movable_shards", self._movable_shards)
         self._selects_tests = record.get("selects_tests", self._selects_tests)
         self._shows_every_file = record.get("shows_every_file", self._shows_every_file)
+        self.appeals.jobs_edited()
         self.jobs.new_root(record, self._root)
         self._root = record["root"]
         self._paths[record["root"]] = self._prospects.start_anew()
