@@ -1,10 +1,12 @@
 """A pull request that left the queue only for a pending check returns by itself, unless it is taken back."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.coordinator.backups import catch_up_from, resume, take_backup
 from tests.coordinator.forge_rig import ADMIN, APPROVER, LINT, Team
 from tests.coordinator.rig import until
+from tollgate.base.config import ChangeClass
 from tollgate.base.errors import Conflict
 from tollgate.base.wording import MAY_RETURN
 from tollgate.migrate.checks import BEFORE_THE_UPGRADE
@@ -200,3 +202,16 @@ async def test_a_layer_is_not_refused_because_its_bottom_is_out(team):
     clearance = team.site.current.leader.bridge.clearance
     answer = await clearance._ask(team.changes_of(top.head), reads_main=True)
     assert answer.waiting and not answer.refused
+
+
+async def test_it_waits_for_a_place_in_its_class(site, monkeypatch):
+    site.config = replace(
+        site.config, classes=(ChangeClass(name="agents", max_queued=1, approvers=("rob",)),)
+    )
+    team = await Team(site, monkeypatch).start()
+    await leaves(team, pull := await queued(team))
+    await team.propose(team.host.change("B"))
+    pull.require()
+    await until(lambda: site.current.leader.places.refusals["agents"])
+    assert not team.state.change_of(pull.head)
+    assert await team.settle() == {"A", "B"}

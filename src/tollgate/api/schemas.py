@@ -280,6 +280,11 @@ class ChangeView(Struct, kw_only=True):
     building_since: float | None = None
     overdue: bool = False
 
+    @property
+    def is_out(self) -> bool:
+        """Whether it has left the queue without merging. It may still return."""
+        return self.state in ("failed", "withdrawn")
+
 
 class ShardView(Struct, kw_only=True):
     shard: int

@@ -67,7 +67,7 @@ class Entry:
         bringers = await self._service.bringers([each.commit for each in changes], None) if changes else {}
         for change in changes:
             is_later = self._forge.clock.latest(change.ended_at or 0) >= asked_at
-            if is_later and change.state in ("failed", "withdrawn") and change.commit not in bringers:
+            if is_later and change.is_out and change.commit not in bringers:
                 return Beneath(
                     obstacle=f"it holds the commit of change {change.id}, which has ended as {change.state}"
                     " since it was asked for: rebase it, or ask again if that commit is to land"

@@ -99,7 +99,7 @@ class Admission:
             raise Overloaded(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
         since = self.index if vetted.since is None else vetted.since
         applicant = Applicant(vetted, since, is_undated, replaces, renews)
-        applicant.member = replaces.member and never_held(replaces.member) if replaces else member
+        applicant.member = self._member_in_place_of(replaces) if replaces else member
         async with self.places.entering(applicant):
             self._unanswered.add(applicant)
             self._to_fetch.join([applicant])
@@ -109,6 +109,12 @@ class Admission:
                 self._unanswered.discard(applicant)
         await thin_out()
         return answer
+
+    def _member_in_place_of(self, ended: Change) -> Membership | None:
+        """After a check it waits its turn, and after a wrong verdict it does not."""
+        member = ended.member and never_held(ended.member)
+        turns = self.places.turns.get(member.name) if member and ended.left_for_check else None
+        return msgspec.structs.replace(member, cap=turns.cap) if member and turns else member
 
     async def run(self) -> None:
         try:

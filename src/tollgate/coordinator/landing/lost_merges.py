@@ -225,7 +225,7 @@ async def pause_for_strays(
     ids = [
         each.id
         for each in known
-        if each.state in ("withdrawn", "failed") and (each.id, each.commit) in landed
+        if not (each.is_queued or each.has_merged) and (each.id, each.commit) in landed
     ]
     reason = (
         f"the git host has brought back a push that it had lost, so main holds {_named(ids)},"

@@ -126,7 +126,7 @@ class AnswerGuard:
 
     async def until_saved(self, *changes: Change) -> None:
         """An ending is told only once the origin has it. If this wait is in vain, `Views` hides it."""
-        await self.until_endings_saved(change.id for change in changes if change.state != "queued")
+        await self.until_endings_saved(change.id for change in changes if not change.is_queued)
 
     async def until_endings_saved(self, ids: Iterable[int]) -> None:
         await self._outbox.until_saved(ids)

@@ -171,9 +171,7 @@ class Queries:
                 causes=causes,
                 evidence=list(view.evidence),
                 held_up_by=self._views.hold_up(view),
-                approved_again_as=None
-                if view.state in ("queued", "merged")
-                else await self._later_approval(change),
+                approved_again_as=await self._later_approval(change) if view.is_out else None,
             )
 
     async def _builds_of(self, change: Change) -> list[BuildView]:

@@ -8,7 +8,7 @@ from typing import NoReturn
 import structlog
 
 from tollgate.api.schemas import ApprovalRequest
-from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.base.errors import ClassFull, Conflict, TollgateError, Unavailable
 from tollgate.base.wording import NOT_REBUILT
 from tollgate.coordinator.approvals.admission import Admission
 from tollgate.coordinator.approvals.retry import still_approved
@@ -123,22 +123,19 @@ class Returns:
         return [state.changes[id] for id in sorted(ready) if self._put_off.get(id, (0, 0))[0] <= now]
 
     async def _serve(self, change: Change) -> None:
-        if not await self._try_to_return(change):
-            last_wait = self._put_off.get(change.id, (0, 0))[1]
-            wait = min(2 * last_wait or FIRST_RETRY_SECONDS, LONGEST_RETRY_SECONDS)
-            self._put_off[change.id] = time.monotonic() + wait, wait
-        self._on_their_way.remove(change.id)
-
-    async def _try_to_return(self, failed: Change) -> bool:
-        """Queues the change, or records why it stays out. Returns False if that must be tried again."""
+        """Queues the change, or records why it stays out, or puts it off."""
         try:
             async with self._guard.changing():
-                with self._engine.faults.contained(f"the return of change {failed.id}"):
-                    await self._queue_or_decline(failed)
+                with self._engine.faults.contained(f"the return of change {change.id}"):
+                    await self._queue_or_decline(change)
         except TollgateError as error:
-            log.info("a change can't return yet", change=failed.id, why=str(error))
-            return False
-        return True
+            log.info("a change can't return yet", change=change.id, why=str(error))
+            last_wait = self._put_off.get(change.id, (0, 0))[1]
+            wait = min(2 * last_wait or FIRST_RETRY_SECONDS, LONGEST_RETRY_SECONDS)
+            # Any later, it would lose its place in the line of its class.
+            wait = error.retry_seconds if isinstance(error, ClassFull) else wait
+            self._put_off[change.id] = time.monotonic() + wait, wait
+        self._on_their_way.remove(change.id)
 
     async def _queue_or_decline(self, failed: Change) -> None:
         # Its pin tells the origin of the overturn, so no crash may undo the passes.
@@ -146,7 +143,7 @@ class Returns:
         await self._guard.settled_change(failed.id)
         try:
             await self._queue(failed)
-        except Unavailable:
+        except (Unavailable, ClassFull):
             raise
         except TollgateError as obstacle:
             self._engine.request(Requests.decline_return, failed.id, str(obstacle))

@@ -63,7 +63,7 @@ class Views:
         if change.id in self._engine.state.unsaved:
             return self._still_queued(change)
         view = describe_change(self._config, self._engine.view, self._forecast, change, self._engine.now())
-        view.stalled = self._stall() if change.state == "queued" else None
+        view.stalled = self._stall() if change.is_queued else None
         if view.stalled:
             view.expected_from = view.expected_at = view.expected_by = None
         return view

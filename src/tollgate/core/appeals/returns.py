@@ -51,7 +51,7 @@ def in_place_of(ended: Change, approval: Approval) -> Approval:
         work=ended.work,
         inherited=ended.inherited,
         has_returned_before=has_used_its_return(ended),
-        member=ended.member and never_held(ended.member),
+        member=approval.member or (ended.member and never_held(ended.member)),
     )
 
 
