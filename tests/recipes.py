@@ -27,7 +27,7 @@ def job_of(tool: str) -> dict:
 
 
 def in_shard(tool: str, shard: int = 0, shards: int = 1) -> str:
-    return f"export TOLLGATE_SHARD={shard} TOLLGATE_SHARDS={shards}\n{job_of(tool)['command']}"
+    return f"set -e; export TOLLGATE_SHARD={shard} TOLLGATE_SHARDS={shards}\n{job_of(tool)['command']}"
 
 
 def breaking(*numbers: int) -> dict[str, str]:

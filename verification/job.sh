@@ -1,4 +1,6 @@
 # The job under test. `python3 -m verification job` puts RECORDER, BRANCH, HIDDEN, RUN_MS, HANGS and SELECTS in front of it.
+# It reports its own errors, so a failed command must not end it.
+set +e
 read -r boot </proc/sys/kernel/random/boot_id
 read -r run </proc/sys/kernel/random/uuid
 read -r host </proc/sys/kernel/hostname

@@ -48,7 +48,7 @@ def test_a_want_of_room_that_the_job_does_not_tell_of(gate, project, tmp_path):
     with small_disk(tmp_path / "disk", "size=16m") as disk:
         large = f"{disk}/large-$TOLLGATE_BUILD"
         gate.job = (
-            f"test ! -e good || {{ fallocate -l 6M {large} 2>&-; status=$?; rm {large}; exit $status; }}"
+            f"test ! -e good || {{ fallocate -l 6M {large} 2>&- || status=$?; rm {large}; exit ${{status:-0}}; }}"
         )
         (disk / "filler").write_bytes(bytes(12 * 2**20))
         api = gate.up("--workers", 2)

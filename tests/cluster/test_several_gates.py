@@ -214,7 +214,7 @@ def test_a_new_gate_knows_the_drain_of_one_that_was_stopped_along_with_every_cel
 
 def test_a_folder_named_main_is_no_branch_on_a_gate_of_another(gate):
     gate.project.git("push", "origin", "HEAD:refs/heads/trunk")
-    gate.job = "git diff --name-only origin/trunk...HEAD main; true"
+    gate.job = "git diff --name-only origin/trunk...HEAD main || true"
     gate.up("--branch", "trunk")
     gate.cli("approve", gate.project.branch("fix", {"main/code": "new\n"}), "--wait")
     assert "main/code" in gate.cli("logs", 1).stdout.splitlines()

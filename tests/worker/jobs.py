@@ -1,4 +1,7 @@
-"""Runs the shell runner in a plain directory. In a job, $OUTSIDE is the test's own folder."""
+"""Runs the shell runner in a plain directory. In a job, $OUTSIDE is the test's own folder.
+
+Many of these jobs try things that must be refused, so they go on after a failure unless they say `set -e`.
+"""
 
 import asyncio
 import shlex
@@ -28,7 +31,7 @@ def shell_runner(
 ):
     worker = folder / "worker"
     (worker / "checkout").mkdir(parents=True, exist_ok=True)
-    job = Job(command=f"export OUTSIDE={shlex.quote(str(folder))}; {command}", shards=3, **job)
+    job = Job(command=f"set +e; export OUTSIDE={shlex.quote(str(folder))}; {command}", shards=3, **job)
     supply = Supply(Ticket("abc", "abc", "0", 0, base="def", kind=kind), None)
     assignment = Assignment(
         build=7,

@@ -61,6 +61,14 @@ async def test_any_ending_but_status_zero_is_a_failure(tmp_path, isolation, comm
     assert await start(tmp_path, command, isolation)[0] == JobResult(False)
 
 
+@pytest.mark.parametrize(
+    ("command", "has_passed"),
+    [("false\necho next", False), ("false; echo next", False), ("set +e\nfalse\necho next", True)],
+)
+async def test_any_line_can_fail_a_job(machine, command, has_passed):
+    assert await machine.run(command) == (JobResult(has_passed), "next\n" * has_passed)
+
+
 async def test_a_job_is_told_its_shard_and_none_of_the_gates_secrets(tmp_path, isolation, monkeypatch):
     for name in ("TOLLGATE_TOKEN", "GIT_ASKPASS", "SSH_AUTH_SOCK"):
         monkeypatch.setenv(name, "hush")

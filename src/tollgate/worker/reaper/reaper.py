@@ -76,12 +76,14 @@ GRACE_POLL_SECONDS = 0.001
 # Says on its standard input that the launcher and the check have worked, and waits there until it is watched.
 # Their failure blames no change.
 CHECK = 'eval "$1" </dev/null && echo >&0 && read -r _'
-SHELL = ("/bin/sh", "-c", f'{CHECK} && exec /bin/sh -c "$0" </dev/null')
+# As on a hosted CI, the first command that fails ends the job.
+RUN_COMMAND = 'exec /bin/sh -ec "$0"'
+SHELL = ("/bin/sh", "-c", f'{CHECK} && {RUN_COMMAND} </dev/null')
 # Without a `SignalWatch`, the job's shell gets a session of its own, with a sentinel in it. The outer shell
 # waits for both, and then says on its standard input if the sentinel has told of a signal.
 SENTINEL_TEXT = "TOLLGATE_SENTINEL"
 AFTER_SENTINEL = f"""tollgate_told=$("$1" -I -S -c "${SENTINEL_TEXT}" $$ "$2" 3)
-unset {SENTINEL_TEXT}; exec /bin/sh -c "$0" 3>&-"""
+unset {SENTINEL_TEXT}; {RUN_COMMAND} 3>&-"""
 SHELL_WITH_SENTINEL = (
     "/bin/sh",
     "-c",
