@@ -119,7 +119,7 @@ def main(changes: int, breaks: float, flakes: float, max_builds: int, job_second
         buildbot.start()
         ci = (
             f'checks = ["{CHECK}"]\naccount = "{ACCOUNT}"\nmax_builds = {max_builds}\n'
-            "start_seconds = 20\ntimeout_seconds = 60\n"
+            "sees_every_file = true\nstart_seconds = 20\ntimeout_seconds = 60\n"
             f"cancel_command = {json.dumps(buildbot.cancel_command)}"
         )
         team.start("--coordinators", 3, ci=ci, sync_seconds=5, connected=True)

@@ -28,6 +28,7 @@ url = "https://git.example.com"
 repo = "team/mono"
 dashboard_url = "https://gate.example.com/"
 """
+CI = '[ci]\nsees_every_file = true\nchecks = ["test"]\n'
 RELEASE = '[[gates]]\nname = "rel"\nbranch = "release/1"\n'
 TOOLS = '[[gates]]\nname = "tools"\nbranch = "main"\nurl = "git@git.example.com:team/tools"\n'
 
@@ -87,7 +88,7 @@ def test_a_gate_does_not_lose_its_forge_in_silence(load, url):
 
 
 def test_a_gate_may_use_a_ci_beside_one_with_workers(load):
-    own = load(RELEASE + '[gates.ci]\nchecks = ["test"]').for_gate("rel")
+    own = load(RELEASE + '[gates.ci]\nsees_every_file = true\nchecks = ["test"]').for_gate("rel")
     assert (own.jobs, own.ci.checks) == ((), ("test",))
 
 
@@ -136,15 +137,15 @@ def test_a_restores_hint_confirms_the_changes_of_no_other_gate(load):
 
 def test_gates_that_inherit_one_ci_stay_within_its_limit_together(tmp_path):
     jobs = BASE[BASE.index("[[jobs]]") : BASE.index("[cluster]")]
-    text = BASE.partition("[gitea]")[0].replace(jobs, '[ci]\nchecks = ["test"]\nmax_builds = 2\n')
+    text = BASE.partition("[gitea]")[0].replace(jobs, f"{CI}max_builds = 2\n")
     (tmp_path / "file").write_text(text + RELEASE)
     config = load_config(tmp_path / "file")
     assert sum(config.for_gate(name).ci.max_builds for name in ("default", "rel")) <= 2
 
 
-@pytest.mark.parametrize(("more", "parts"), [("", [16, 2]), ('[gates.ci]\nchecks = ["own"]\n', [18, 10])])
+@pytest.mark.parametrize(("more", "parts"), [("", [16, 2]), (CI.replace("[ci]", "[gates.ci]"), [18, 10])])
 def test_they_divide_it_by_their_shares(tmp_path, more, parts):
-    ci = '[ci]\nchecks = ["test"]\nmax_builds = 18\n'
+    ci = f"{CI}max_builds = 18\n"
     (tmp_path / "file").write_text(BASE.partition("[[jobs]]")[0] + ci + RELEASE + more)
     assert [each.ci.max_builds for each in load_config(tmp_path / "file").every_gate] == parts
 

@@ -53,6 +53,7 @@ def _configuration(options) -> str:
             "checks": ci.check_names(options.shards),
             "max_builds": options.workers // options.shards,
             "runs_all_tests": options.runs_all_tests,
+            "sees_every_file": not options.runs_all_tests,
         }
     lines = []
     for name, table in tables.items():

@@ -4,7 +4,7 @@ from tollgate.base.config_file import parse_config
 from tollgate.base.errors import TollgateError
 
 REPO = '[repo]\nurl = "/srv/repo.git"\n'
-LEAST = '[ci]\nchecks = ["test"]\n'
+LEAST = '[ci]\nchecks = ["test"]\nsees_every_file = true\n'
 
 
 @pytest.mark.parametrize(
@@ -15,6 +15,9 @@ LEAST = '[ci]\nchecks = ["test"]\n'
         ('[ci]\nchecks = [" "]', "a check's name"),
         ('[ci]\nchecks = ["a", "a"]', "twice"),
         ('[ci]\nchecks = ["tollgate"]', "the gate's own check"),
+        ('[ci]\nchecks = ["test"]', "say under [ci] how its checks use their diff"),
+        (LEAST + '[[gates]]\nname = "b"\nbranch = "b"\n[gates.ci]\nchecks = ["a"]', "say under [ci]"),
+        (LEAST + "runs_all_tests = true", "can't both be true"),
         (LEAST + "max_builds = 0", "ci.max_builds"),
         (LEAST + 'account = "bot"', "needs [gitea] or [github]"),
         (LEAST + "start_seconds = 9\ntimeout_seconds = 8", "above timeout_seconds"),

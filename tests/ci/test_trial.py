@@ -172,6 +172,14 @@ async def test_a_host_that_refuses_the_branches_or_their_deletion_is_named(host,
         await findings(mirror, FakeCi(host))
 
 
+async def test_so_is_one_whose_rule_on_paths_refuses_a_parent_that_shows_every_file(host, mirror):
+    changed = "git log --format= --name-only $new --not --all 2>&-"
+    host.hook("pre-receive", f"while read _ new _; do {changed} | grep -x README && exit 1; done; exit 0")
+    assert (await findings(mirror, FakeCi(host), runs_all_tests=True))["builds"].startswith("ok: ")
+    with pytest.raises(TollgateError, match="rule on paths or sizes"):
+        await findings(mirror, FakeCi(host), sees_every_file=True)
+
+
 @pytest.mark.parametrize(
     ("path", "command", "switch"),
     [

@@ -92,7 +92,7 @@ def test_a_gate_moves_from_workers_to_a_ci_and_back_with_a_build_running(gate, p
     gate.hold()
     change = gate.up("--workers", 2).approve(project.branch("a"))
     gate.chain_builds(1)
-    (config := tmp_path / "ci.toml").write_text('[ci]\nchecks = ["test"]')
+    (config := tmp_path / "ci.toml").write_text('[ci]\nsees_every_file = true\nchecks = ["test"]')
     gate.cli("up", "--config", config, "--repo", project.origin)
     assert [*gate.pids()] == ["coordinator-1"]
     until(lambda: project.origin_git("branch", "--list", "tollgate-ci/chain/*"))

@@ -308,7 +308,7 @@ def test_a_good_edit_of_a_file_that_main_has_moved_lands_though_another_package_
 OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/reference/known-issues.md")
 
 
-@pytest.mark.parametrize("diff", [OWN, pytest.param(CHANGED, marks=OPEN)], ids=["true base", "origin/main"])
+@pytest.mark.parametrize("diff", [OWN, CHANGED], ids=["true base", "origin/main"])
 def test_changes_without_the_news_file_that_the_job_demands_fail(gate, project, diff):
     gate.job += f"; ! {diff} | grep -q ^a/ || {diff} | grep -q ^news/"
     api = gate.up()
@@ -322,6 +322,27 @@ def test_changes_without_the_news_file_that_the_job_demands_fail(gate, project, 
     changes = list(map(api.approve, together))
     gate.release()
     assert api.endings(*changes) == ["failed", "failed"]
+    gate.check_promises()
+
+
+@pytest.mark.parametrize(
+    ("reads", "declared", "bases"),
+    [
+        (CHANGED, "", ["made", "true"]),
+        ("git clone -q . .git/copy && git -C .git/copy show --stat", "", ["made", "true"]),
+        (CHANGED, "[[jobs]]\nsees_every_file = true", ["made"]),
+        (f"{OWN}; git status; git describe --always --dirty; git log --oneline", "", ["made"]),
+    ],
+    ids=["its diff", "a copy", "declared", "all else"],
+)
+def test_a_job_runs_again_only_if_it_has_read_the_made_base(gate, project, tmp_path, reads, declared, bases):
+    base = '$(test "$TOLLGATE_BASE" = "$TOLLGATE_TRUE_BASE" && echo true || echo made)'
+    gate.job = f"mkdir litter; {reads}; echo $TOLLGATE_BUILD $TOLLGATE_RUN {base} >>{tmp_path}/runs"
+    api = gate.up(settings=declared)
+    merged = api.verdict(api.approve(edits(project, 1)[0]))
+    lines = map(str.split, (tmp_path / "runs").read_text().splitlines())
+    runs = {run: base for build, run, base in lines if int(build) == merged["build"]}
+    assert (merged["state"], [*runs.values()]) == ("merged", bases)
     gate.check_promises()
 
 

@@ -224,7 +224,9 @@ def test_a_change_that_fails_beside_a_landed_one_is_told_which_and_is_no_flake(g
 
 
 def test_a_build_on_a_teams_own_ci_links_to_its_checks(gate, page, tmp_path):
-    (settings := tmp_path / "ci.toml").write_text('[ci]\nchecks = ["<b>test", "lint"]\nmax_builds = 1')
+    (settings := tmp_path / "ci.toml").write_text(
+        '[ci]\nsees_every_file = true\nchecks = ["<b>test", "lint"]\nmax_builds = 1'
+    )
     gate.cli("up", "--config", settings, "--repo", gate.project.origin)
     api = gate.api
     change = api.approve(gate.project.branch("a"))

@@ -41,7 +41,8 @@ async def follow():
         account = account or {"gitea": "Owner", "github": "CI"}[team.forge]
         (tokens := team.gate.folder / "tokens").mkdir(parents=True, exist_ok=True)
         text = f'repo.url = "x"\nsecurity.tokens_dir = "{tokens}"\n'
-        text += f'[ci]\nchecks = {json.dumps(names)}\nmax_builds = 9\naccount = "{account}"\n{more}\n'
+        text += "[ci]\nsees_every_file = true\n"
+        text += f'checks = {json.dumps(names)}\nmax_builds = 9\naccount = "{account}"\n{more}\n'
         text += f"[{team.forge}]\nsync_seconds = {poll_seconds}\n{team._prepare(tokens)[1]}"
         forge = open_forge(config := parse_config(text, "test"), Tokens(tokens), session)
         checks, app, url = checks_on(forge, config, Tokens(tokens), session), web.Application(), reserve_url()

@@ -1,5 +1,6 @@
 """The base of a job that declares nothing: every file shows against it, and its contents are main's."""
 
+import contextlib
 import random
 
 import pytest
@@ -11,6 +12,7 @@ from tollgate.git import every_file
 from tollgate.git.reader import ObjectReader
 from tollgate.packs.faults import MachineFault
 from tollgate.worker.checkout import git_dir
+from tollgate.worker.reaper.open_watch import OpenWatch
 
 SCRIPT = "#!/bin/sh\necho it runs\n"
 
@@ -172,6 +174,18 @@ async def test_a_damaged_one_starts_no_job_and_is_made_again(machine):
         await machine.run("true", machine.host.change("b"))
     assert (await machine.run("true", machine.host.change("b")))[0].passed
     check_that_all_show(machine)
+
+
+def test_a_watch_that_has_not_seen_the_check_open_its_file_takes_it_for_opened(tmp_path):
+    (file := tmp_path / "tree").touch()
+    for is_checked, is_read in [(False, False), (True, False), (True, True)]:
+        with contextlib.closing(OpenWatch(str(file))) as watch:
+            if is_checked:
+                file.read_bytes()
+            watch.begin()
+            if is_read:
+                file.read_bytes()
+            assert watch.was_opened() == (is_read or not is_checked)
 
 
 async def test_a_job_that_checks_the_base_out_gets_its_lfs_files(machine, server):

@@ -9,11 +9,17 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from tollgate.base.config import Checkout, Config
+from tollgate.base.config import Checkout, Config, declared_kinds
 from tollgate.base.errors import TollgateError, explain
 
 Overrides = Mapping[str, Mapping[str, object]]
 
+_CI_NEEDS_A_KIND = (
+    "say under [ci] how its checks use their diff, since the gate can't see that. Set runs_all_tests = true"
+    " if they always run every test, selects_tests = true if their choice follows dependencies, or else"
+    " sees_every_file = true. With the last, a rule about which files changed must compare with its merge"
+    " base with the branch"
+)
 _REMOVED_JOB_KEYS = {
     "locks_in_home": (
         "Each job has a home of its own, so write `sealed = true`, and keep a shared lock in a folder that"
@@ -82,6 +88,8 @@ def parse_config(text: str, source: object, overrides: Overrides | None = None) 
         _refuse_removed_keys(tables, source)
         config = msgspec.convert(tables, Config)
         config.check_jobs_file()
+        if any(ci and not declared_kinds(ci) for ci in (config.ci, *(gate.ci for gate in config.gates))):
+            raise ValueError(_CI_NEEDS_A_KIND)
     except (ValueError, msgspec.ValidationError) as error:
         raise TollgateError(f"{source}: {explain(error)}") from None
     return config

@@ -43,6 +43,10 @@ _TEST_SOURCE = re.compile(
 )
 # An error in every one of those languages.
 _GARBLED = b")}] Tollgate's check garbled this file, to see that the CI notices.\n"
+_PARENT_CHANGES_ALL = (
+    "With sees_every_file, each build's parent changes every file. If the host has a rule on paths or sizes,"
+    " exempt the gate from it, or declare runs_all_tests or selects_tests instead"
+)
 _REPORT_LAST = (
     "A pass must be the last word of the only job of its name, or a broken change can land."
     " For Jenkins, set ci.jenkins_url, or don't set currentBuild.result before the last checkout"
@@ -110,11 +114,15 @@ class CiTrial:
             findings["controls"] = lambda: self._judge_control(control)
         if self._has_passed(control):
             findings["failures"] = lambda: self._judge_garbled(garbled, len(tests))
-        if is_undeclared(self._ci) and (failed := change.first("failed")):
+        if is_undeclared(self._ci):
             shown = self._build("chain", edited, self._showing_every_file(edited))
             await self._reports.expect(shown.commit)
-            await self._play([shown])
-            findings["rules"] = lambda: self._judge_rule(failed, shown)
+            try:
+                await self._play([shown])
+            except TollgateError as error:
+                raise TollgateError(f"{error}. {_PARENT_CHANGES_ALL}") from None
+            if failed := change.first("failed"):
+                findings["rules"] = lambda: self._judge_rule(failed, shown)
         return findings
 
     def _showing_every_file(self, tree: str) -> str:

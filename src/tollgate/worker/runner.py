@@ -105,6 +105,10 @@ class Runner(ABC):
         """After `run`: whether a signal seems to have reached the job, as in a shutdown of the machine."""
         return False
 
+    def has_read_made_base(self) -> bool:
+        """After `run`: whether a job that declares no kind has read `Workspace.made_root`."""
+        return False
+
     def catches_sigterm(self) -> bool:
         """Whether the job could have answered SIGTERM with a pass. Call it after `run`."""
         return False

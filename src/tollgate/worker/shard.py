@@ -45,6 +45,12 @@ BEYOND_ANY_BUILD = 10**12
 WAITING_ATTEMPTS, LONGEST_WAIT_SECONDS = 3, 3600.0
 # While no other job ends, a job waits for its turn this long, or for as long as it may run if that is longer.
 TURN_SECONDS = 3600.0
+# This ends the id of a job's second run.
+SECOND_RUN = "-true-base"
+WHY_AGAIN = (
+    b"\n[tollgate: the job has passed, but it read a diff that shows every file. So it runs again, on the"
+    b" true diff. To spare that, declare its kind: runs_all_tests, selects_tests or sees_every_file]\n"
+)
 HUNG = (
     "as hung after {seconds:.0f} s, with no output for the last {silence:.0f} s. That is past both recent "
     "passes and the job's hang_after_seconds. If the job is only slow, have it print its progress, or "
@@ -107,7 +113,7 @@ class Shard:
     async def run(self) -> Ended:
         """An exception means that the shard has no result. `packs/faults.py` says whose fault each is."""
         try:
-            self._runner = self._make_runner()
+            self._runner = self._make_runner(self._assignment())
             if isinstance(self._start, StartTry):
                 self._require_seal(self._runner)
             return await self._run(self._runner)
@@ -143,17 +149,19 @@ class Shard:
         if self._host.sandbox.confined:
             facts["is_try"] = True
         self._history.note("start", **facts)
-        logged = "error"
-        runner.report_failure, runner.report_long_test = self._note_symptom, self._note_long_test
+        logged, earlier_seconds = "error", 0.0
         self.watchdog.begin()
         try:
             outcome = await self._run_in_turn(runner)
+            if isinstance(outcome, Passed) and self._needs_true_base(runner):
+                earlier_seconds = outcome.seconds
+                outcome = await self._run_on_true_base(runner.assignment, outcome)
             logged = outcome.name
         except asyncio.CancelledError:
             logged = "cancelled"
             raise
         finally:
-            seconds = self.watchdog.seconds
+            seconds = earlier_seconds + self.watchdog.seconds
             self.has_ended = True
             self.log.close()
             self._history.note("end", **facts, outcome=logged, seconds=seconds)
@@ -162,6 +170,24 @@ class Shard:
             return outcome
         # The log's last line is complete only now.
         return replace(outcome, excerpt=redact(self.log.excerpt()))
+
+    def _needs_true_base(self, runner: Runner) -> bool:
+        """A rule such as "add a news file" passes on the made base. But main alone has no diff to judge."""
+        is_main_alone = self._start.ticket.kind == "main" and self._workspace.base_is_tree
+        return runner.has_read_made_base() and not is_main_alone
+
+    async def _run_on_true_base(self, first: Assignment, passed: Passed) -> Ended:
+        """It gets a clean checkout, the whole time limit, and a queue of tests of its own."""
+        self.log.write(WHY_AGAIN)
+        supply = first.supply._replace(ticket=replace(first.supply.ticket, every_file=False))
+        self._runner = self._make_runner(replace(first, supply=supply, run=first.run + SECOND_RUN))
+        await self._prepare(self._runner)
+        outcome = await self._run_in_turn(self._runner)
+        if isinstance(outcome, Passed):
+            # The first run had all the tests.
+            silence = max(passed.silence or 0, outcome.silence or 0)
+            outcome = replace(passed, seconds=outcome.seconds, silence=silence)
+        return replace(outcome, seconds=passed.seconds + outcome.seconds)
 
     def _stop_waiting(self) -> None:
         if self._slow:
@@ -211,7 +237,7 @@ class Shard:
         await self.log.ship(upload)
         return True
 
-    def _make_runner(self) -> Runner:
+    def _assignment(self) -> Assignment:
         start, host = self._start, self._host
         assignment = Assignment(
             build=start.held.build,
@@ -228,9 +254,12 @@ class Shard:
             quarantined_files=start.quarantined_files,
             precautions=start.precautions,
         )
-        if start.is_rerun:
-            assignment = _under_new_ids(assignment)
-        return runner_named(start.job.runner)(assignment, self._workspace, host.sandbox)
+        return _under_new_ids(assignment) if start.is_rerun else assignment
+
+    def _make_runner(self, assignment: Assignment) -> Runner:
+        runner = runner_named(assignment.job.runner)(assignment, self._workspace, self._host.sandbox)
+        runner.report_failure, runner.report_long_test = self._note_symptom, self._note_long_test
+        return runner
 
     async def _prepare_or_blame(self, runner: Runner) -> None:
         """A tree that no machine can hold must not be retried for ever."""

@@ -66,7 +66,7 @@ def red_main_in_words(config: Config, change: int | None) -> str:
     parts = [RED_ON_A_CI if config.ci else SENTENCES["red_main"]]
     if config.jobs_file:
         parts.append(RED_BY_A_JOB)
-    if undeclared := config.undeclared:
+    if undeclared := config.seeing_every_file:
         parts += [sees_every_file(undeclared), own_changes(undeclared), f"Or {HOW_TO_DECLARE}"]
     elif config.selects_tests and change:
         parts.append(RED_FOR_A_CHANGE.format(change=change))

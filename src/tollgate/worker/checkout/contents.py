@@ -64,6 +64,9 @@ class Contents:
         self._places = places
         # The commit that the job compares its tree with.
         self.base = supply.ticket.base
+        # These two are set only if the worker has made that commit.
+        self.made_root: Path | None = None
+        self.base_is_tree = False
 
     async def write(self, memory: Memory) -> None:
         await self._write(Wanted(self._places.workdir, (), self._ticket.base, self._ticket.bases), memory)
@@ -148,7 +151,10 @@ class Contents:
             signature = repository.signature_after(trees.commit(ticket.base), ticket)
             if ticket.every_file:
                 base_tree = trees.tree_of(ticket.base).hex()
-                self.base = show_every_file(ticket, base_tree, signature, loan, work.memory.made)
+                self.base, self.made_root = show_every_file(
+                    ticket, base_tree, signature, loan, work.memory.made
+                )
+                self.base_is_tree = base_tree == ticket.tree
             repository.lay_out_build(
                 work.git_dir, loan.folder, history, replace(ticket, base=self.base), signature
             )

@@ -169,7 +169,16 @@ class MadeStore:
         return write_loose(self._git_dir, kind, content)
 
 
-def show_every_file(ticket: Ticket, base_tree: str, signature: str, loan: Loan, made: MadeObjects) -> str:
+class MadeBase(NamedTuple):
+    commit: str
+    # The file that holds its root tree. Nothing can compare with the commit without opening that. It is None
+    # if the tree is the true base's.
+    root: Path | None
+
+
+def show_every_file(
+    ticket: Ticket, base_tree: str, signature: str, loan: Loan, made: MadeObjects
+) -> MadeBase:
     """Returns a child of the ticket's true base, the same in every shard. The `loan` then has it too."""
     git_dir = loan.folder / "made.git"
     if made.count >= made.most or not git_dir.exists():
@@ -189,4 +198,5 @@ def show_every_file(ticket: Ticket, base_tree: str, signature: str, loan: Loan, 
     made.most = made.most or 2 * made.count + SPARE_OBJECTS
     head = f"tree {writer.tree}\nparent {ticket.bases[-1]}\nauthor {signature}\ncommitter {signature}\n"
     loan.needed.append(base := store.write("commit", f"{head}\nA base that selects every test\n".encode()))
-    return base
+    root = git_dir / "objects" / writer.tree[:2] / writer.tree[2:]
+    return MadeBase(base, None if writer.tree == base_tree else root)

@@ -76,6 +76,16 @@ class Workspace:
         return self._contents.base
 
     @property
+    def made_root(self) -> Path | None:
+        """See `MadeBase.root`."""
+        return self._contents.made_root if self._contents else None
+
+    @property
+    def base_is_tree(self) -> bool:
+        """Whether the last checkout's true diff is empty."""
+        return self._contents is not None and self._contents.base_is_tree
+
+    @property
     def _loans_folder(self) -> Path:
         """Hard links must be on the cache's own file system, and a job may read there but not write."""
         return folder_for(self.cache.git_dir / "loans", str(self.checkout))

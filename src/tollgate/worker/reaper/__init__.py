@@ -7,6 +7,7 @@ import only each other and the standard library. Read them in this order:
 - `namespaces` enters the job's sandbox, where `mounter` makes the mounts that the worker has planned.
 - `network` connects a sealed job's network. `relay` passes traffic to the machine's `services`, and
   `outbound` passes it to the outside. `netlink` is how they talk to the kernel.
+- `open_watch` notices if the job reads the base that the worker has made for it.
 - `signal_watch` notices if something outside the job tells it to end. Without the rights for that, `sentinel`
   notices part of it.
 """

@@ -34,6 +34,7 @@ from tollgate.worker.reaper.namespaces import (
     set_up_sandbox,
 )
 from tollgate.worker.reaper.network import Network
+from tollgate.worker.reaper.open_watch import OpenWatch
 from tollgate.worker.reaper.signal_watch import SignalWatch
 
 # The worker sends these. WAIT is followed by JSON: the host's lock, whether the job must be alone, and the
@@ -47,6 +48,8 @@ GO = b"g"
 # The reaper sends this once a process of the job is seen to catch SIGTERM. A signal may then end in any
 # status.
 CATCHES = b"c"
+# The reaper sends this before the outcome, if the job may have opened the file that was to be watched.
+OPENED = b"b"
 # The reaper sends one of these once no process of the job is left.
 PASSED, FAILED, SIGNALLED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"s", b"i", b"n"
 # It exited with status 0, after something outside it had told it to end.
@@ -78,7 +81,7 @@ GRACE_POLL_SECONDS = 0.001
 CHECK = 'eval "$1" </dev/null && echo >&0 && read -r _'
 # As on a hosted CI, the first command that fails ends the job.
 RUN_COMMAND = 'exec /bin/sh -ec "$0"'
-SHELL = ("/bin/sh", "-c", f'{CHECK} && {RUN_COMMAND} </dev/null')
+SHELL = ("/bin/sh", "-c", f"{CHECK} && {RUN_COMMAND} </dev/null")
 # Without a `SignalWatch`, the job's shell gets a session of its own, with a sentinel in it. The outer shell
 # waits for both, and then says on its standard input if the sentinel has told of a signal.
 SENTINEL_TEXT = "TOLLGATE_SENTINEL"
@@ -290,11 +293,16 @@ def is_ready(network: Network | None, output: int) -> bool:
     return not why
 
 
-def run(worker: Worker, outsiders: SignalWatch, job_spec: int, output: int) -> bytes:
+def run(
+    worker: Worker, outsiders: SignalWatch, afterwards: contextlib.ExitStack, job_spec: int, output: int
+) -> bytes:
+    """The caller closes `afterwards` once it has sent the outcome, since a watch is slow to end."""
     line, its_input = line_to_init()
     with line, os.fdopen(job_spec, "rb") as file, contextlib.ExitStack() as stack:
         given = json.load(file)
         stack.callback(os.close, output)
+        if opens := given["watched"] and OpenWatch(given["watched"]):
+            afterwards.callback(opens.close)
         job = start(given, its_input, output, needs_sentinel=not outsiders.is_available)
         # Outside a sandbox, the job's orphans become this process's children.
         outcome, top, network = INTERRUPTED, job.pid if given["steps"] else os.getpid(), None
@@ -314,6 +322,8 @@ def run(worker: Worker, outsiders: SignalWatch, job_spec: int, output: int) -> b
             wait_for(line, worker)
             if not next_sender(line):
                 return NOT_STARTED
+            if opens:
+                opens.begin()
             with contextlib.suppress(ConnectionError):
                 line.send(b"\n")
             outcome = watch(job.pid, top, init, worker)
@@ -332,13 +342,15 @@ def run(worker: Worker, outsiders: SignalWatch, job_spec: int, output: int) -> b
             job.wait()
             if outsiders.end() or sentinel_has_told(line):
                 outcome = ONCE_TOLD.get(outcome, outcome)
+        if opens and opens.was_opened():
+            worker.line.send(OPENED)
         return outcome
 
 
 def serve(worker: Worker, outsiders: SignalWatch, lock: str, alone: bool, lease_seconds: float) -> None:
     """Waits for the job's turn, and holds it until the worker is done."""
     worker.begin_lease(lease_seconds)
-    with contextlib.closing(HostLock(Path(lock))) as host:
+    with contextlib.closing(HostLock(Path(lock))) as host, contextlib.ExitStack() as afterwards:
         outcome = INTERRUPTED
         with contextlib.suppress(Interrupted):
             while not host.try_turn(alone=alone):
@@ -346,8 +358,9 @@ def serve(worker: Worker, outsiders: SignalWatch, lock: str, alone: bool, lease_
             worker.line.send(GO)
             while not (descriptors := worker.wait(math.inf)):
                 pass
-            outcome = run(worker, outsiders, *descriptors)
+            outcome = run(worker, outsiders, afterwards, *descriptors)
         worker.line.send(outcome)
+        afterwards.close()
         worker.wait_until_done()
 
 

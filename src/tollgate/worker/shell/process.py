@@ -68,7 +68,7 @@ class JobProcess:
     def __init__(self, lock: Path, lease_seconds: float, *, alone: bool) -> None:
         self._reaper = _take()
         self._has_turn = asyncio.Event()
-        self._is_over = self.catches_sigterm = False
+        self._is_over = self.catches_sigterm = self.has_opened = False
         self._tell(reaper.WAIT + json.dumps([str(lock), alone, lease_seconds]).encode())
         self._answer = asyncio.create_task(self._listen())
         self._heartbeat = asyncio.create_task(self._reassure(lease_seconds / BEATS_PER_LEASE))
@@ -80,9 +80,20 @@ class JobProcess:
         return self._has_turn.is_set()
 
     async def start(
-        self, launch: Launch, check: str, job: Job, env: dict[str, str], output: int, *, mark: int
+        self,
+        launch: Launch,
+        check: str,
+        job: Job,
+        env: dict[str, str],
+        output: int,
+        *,
+        mark: int,
+        watched: Path | None,
     ) -> None:
-        """Runs `job` as `launch` says, if `check` passes in its shell."""
+        """Runs `job` as `launch` says, if `check` passes in its shell.
+
+        `has_opened` then tells whether the job has opened `watched`, which `check` must open too.
+        """
         job_spec = {
             "launcher": launch.launcher,
             "steps": launch.steps,
@@ -92,6 +103,7 @@ class JobProcess:
             "only_ports": launch.only_ports,
             "cwd": "/" if launch.steps else str(launch.checkout),
             "check": check,
+            "watched": watched and str(watched),
             "command": job.command,
             "env": env,
         }
@@ -161,6 +173,8 @@ class JobProcess:
                     self._has_turn.set()
                 elif answer == reaper.CATCHES:
                     self.catches_sigterm = True
+                elif answer == reaper.OPENED:
+                    self.has_opened = True
                 else:
                     return answer
         return b""

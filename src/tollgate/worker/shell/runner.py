@@ -13,6 +13,7 @@ from pathlib import Path
 
 import psutil
 
+from tollgate.base.config import declared_kinds
 from tollgate.core.model import Focus
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault
 from tollgate.protocol.messages import ALL_THE_ROOM
@@ -82,6 +83,7 @@ class ShellRunner(Runner):
         self._job: JobProcess | None = None
         self._check = ""
         self._base = assignment.supply.ticket.base
+        self._made_root: Path | None = None
         self._bytes_read = 0
 
     @property
@@ -131,7 +133,7 @@ class ShellRunner(Runner):
             await asyncio.to_thread(kill_strays, self.workspace.folder)
         self._check = SEES_ITS_TREE
         tree = await self.workspace.check_out(self.assignment.supply, self.sandbox.user)
-        self._base = self.workspace.base
+        self._base, self._made_root = self.workspace.base, self.workspace.made_root
         return tree
 
     @contextlib.asynccontextmanager
@@ -200,6 +202,9 @@ class ShellRunner(Runner):
 
     def was_signalled(self) -> bool:
         return self._job is not None and self._job.was_signalled()
+
+    def has_read_made_base(self) -> bool:
+        return self._job is not None and self._job.has_opened
 
     def catches_sigterm(self) -> bool:
         return self._job is not None and self._job.catches_sigterm
@@ -280,7 +285,8 @@ class ShellRunner(Runner):
                 )
                 pipe.callback(transport.close)
                 mark = _number_of(self.workspace.folder)
-                await job.start(launch, first, given.job, environment, write_end, mark=mark)
+                watched = None if declared_kinds(given.job) else self._made_root
+                await job.start(launch, first, given.job, environment, write_end, mark=mark, watched=watched)
             reading = asyncio.create_task(self._read(output, log, watch, stop))
             pipe.callback(reading.cancel)
             if launch.late_sockets:
