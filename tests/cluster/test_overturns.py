@@ -47,7 +47,8 @@ def test_an_outage_that_controls_miss(gate, project, tmp_path, job):
 def test_a_want_of_room_that_the_job_does_not_tell_of(gate, project, tmp_path):
     with small_disk(tmp_path / "disk", "size=16m") as disk:
         large = f"{disk}/large-$TOLLGATE_BUILD"
-        gate.job = f"set +e; test ! -e good || {{ fallocate -l 6M {large} 2>&-; status=$?; rm {large}; exit $status; }}"
+        fill = f"fallocate -l 6M {large} 2>&-; status=$?; rm {large}; exit $status"
+        gate.job = f"set +e; test ! -e good || {{ {fill}; }}"
         (disk / "filler").write_bytes(bytes(12 * 2**20))
         api = gate.up("--workers", 2)
         assert api.endings(api.approve(project.branch("warm"))) == ["merged"]

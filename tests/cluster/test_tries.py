@@ -219,7 +219,7 @@ def test_a_try_runs_those_of_mains_jobs_that_it_needs_and_gets_no_other_jobs_sec
     (file := tmp_path / "settings.toml").write_text(settings)
     secrets = dict.fromkeys(("OF_DOCS", "OF_SERVER", "OF_RELEASE"), "a-value")
     gate.cli("up", "--repo", project.origin, "--config", file, "--workers", 2, **secrets)
-    gate.cli("quarantine", "add", "test_flaky", "--reason", "it is flaky")
+    gate.cli("quarantine", "add", "test_flaky", "--file", "README", "--reason", "it is flaky")
     tried = gate.json("try", project.branch("code", {"src/a": "a"}, on=main), "--wait")
     assert [each["job"] for each in tried["build"]["shards"]] == ["code"]
     assert gate.cli("logs", "--try", tried["id"]).stdout.split("\n")[-3:] == ["got::", "test_flaky", ""]

@@ -269,3 +269,13 @@ def test_a_bad_order_is_refused(fields):
 )
 def test_where_a_name_leaves_its_file_open_every_candidate_counts(test, words):
     assert str(OwnFiles.of(test, ())) == words
+
+
+async def test_a_name_that_no_file_spells_needs_its_file(site):
+    push(site, MAIN | {"notes.md": "Checkout pays", "web/b.spec.js": "checkout", "web/c.js": "pays"})
+    await site.elect()
+    with pytest.raises(Conflict, match="say which defines it with --file"):
+        await add(site, "Checkout pays")
+    await add(site, "Checkout pays", files=("web/c.js",))
+    await add(site, OTHER)
+    assert await listed(site) == ["Checkout pays", OTHER]

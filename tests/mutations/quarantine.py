@@ -37,9 +37,11 @@ LISTED = {
     ("worker/shell/pytest_plugin.py", WORKER): [
         (
             "no teardown is excused",
-            "if _is_teardown(call) or not (report.failed",
-            "if not (report.failed",
+            'return call.when == "teardown" or FIXTURES',
+            "return FIXTURES",
         ),
+        ("nor one during a set-up", " or FIXTURES_TEARDOWN in calls", ""),
+        ("no test is switched off", "report.skipped and self._is_switched_off(call)", "False"),
         ("no link is excused", "module.parts[-len(spelled) :] != spelled", "False"),
         ("no unwatched code is excused", "return self._is_named(name, body)", "return True"),
     ],

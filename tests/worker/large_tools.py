@@ -9,7 +9,7 @@ import pytest
 from tests.recipes import SWITCH, Sample, block, check_on_a_gate, check_on_a_worker, in_shard
 from tests.worker.jobs import run_to_the_end, shell_runner
 from tests.worker.test_named_tests import ask
-from tests.worker.test_quarantine import check_recipe
+from tests.worker.test_quarantine import check_recipe, run
 from tests.worker.test_result_caches import assert_only_main_sees_an_outage
 from tests.worker.test_sandbox import home, output_of, write  # noqa: F401
 from tests.worker.test_tool_caches import check_that_each_job_gets_what_it_has_published, pack, registry  # noqa: F401
@@ -333,3 +333,43 @@ async def test_pnpms_listed_store_lasts(tmp_path, home, remedy):  # noqa: F811
     store = f'"$(pnpm store path {remedy})"'
     await output_of(tmp_path / "a", f"mkdir -p {store} && touch {store}/kept", isolation=listed)
     assert "kept" in await output_of(tmp_path / "b", f"ls {store}; :", isolation=listed)
+
+
+PYTEST_PLUGINS = {
+    "conftest.py": """import os, pytest
+@pytest.fixture(scope="session", autouse=True)
+def no_leaks():
+    yield
+    assert "leak" not in os.environ["BREAK"]""",
+    "test_a.py": """import os, pytest
+@pytest.fixture(scope="module", autouse=True)
+def proxy():
+    os.environ["PROXY"] = "on"
+    yield
+    del os.environ["PROXY"]
+@pytest.mark.dependency()
+def test_login(): assert False
+@pytest.mark.dependency(depends=["test_login"])
+def test_pay(): assert "pay" not in os.environ["BREAK"]
+def test_last(): assert False""",
+    "test_b.py": "import os\ndef test_direct(): assert 'PROXY' not in os.environ",
+}
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "-p no:flaky -p no:pytest-retry --reruns 2",
+        "-p no:flaky -p no:pytest-retry --reruns 2 -n 2 --dist loadfile",
+        "-p no:flaky -p no:rerunfailures --retries 2",
+        "-p no:pytest-retry -p no:rerunfailures --force-flaky",
+    ],
+)
+@pytest.mark.parametrize("broken", ["", "leak", "pay"])
+async def test_a_quarantine_beside_the_usual_plugins_of_pytest(tmp_path, options, broken):
+    """PYTEST_PYTHON has pytest-dependency, pytest-rerunfailures, pytest-retry, pytest-xdist and flaky."""
+    command, listed = f"BREAK={broken} $PYTEST_PYTHON -m pytest {options}", ("test_login", "test_last")
+    verdict, output, _ = await run(
+        tmp_path, command, PYTEST_PLUGINS, *(f"test_a.py::{each}" for each in listed)
+    )
+    assert (verdict.passed, verdict.quarantined_failures) == (not broken, (0, 1)), output

@@ -128,6 +128,65 @@ async def test_pytest_does_not_excuse_the_teardown_of_a_unittest(tmp_path, base,
     assert not verdict.passed and "test_it" in output, output
 
 
+async def test_nor_that_of_a_fixture_which_ends_as_the_test_is_set_up(tmp_path):
+    text = """import pytest
+@pytest.fixture(scope="module", params=["disk", "memory"])
+def store(request):
+    yield
+    assert request.param != "disk"
+def test_first(store): pass
+def test_second(store): pass"""
+    verdict, output, _ = await run(tmp_path, PYTEST, {"test_a.py": text}, "test_a.py::test_first")
+    assert not verdict.passed, output
+
+
+# As pytest-rerunfailures does, it notes each failure, and holds teardowns back for the rerun that it expects.
+RERUNS = """import pytest
+from _pytest.runner import runtestprotocol
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item):
+    report = yield
+    item.expects_rerun = getattr(item, "expects_rerun", False) or report.failed
+    return report
+def pytest_runtest_protocol(item, nextitem):
+    reports = runtestprotocol(item, nextitem=nextitem, log=False)
+    assert item.expects_rerun == any(report.failed for report in reports)
+    for report in reports:
+        item.ihook.pytest_runtest_logreport(report=report)
+    return True
+"""
+# The first notes results as pytest-dependency does, and the second as a recipe in pytest's manual.
+NOTES_FAILURES = {
+    "last": "@pytest.hookimpl(wrapper=True, tryfirst=True)\ndef pytest_runtest_makereport(item):\n"
+    "    report = yield\n    FAILED.extend([item.name] * report.failed)\n    return report\n",
+    "first": "def pytest_runtest_makereport(item, call):\n"
+    "    FAILED.extend([item.name] * bool(call.excinfo))\n",
+}
+SKIPS_THE_REST = """import pytest
+FAILED = []
+def pytest_runtest_setup():
+    if FAILED:
+        pytest.%s(f"it depends on {FAILED[0]}")
+"""
+
+
+async def test_a_plugin_that_reruns_tests_sees_the_same_failure_at_each_step(tmp_path):
+    files = {"conftest.py": RERUNS, "test_a.py": "def test_it(): assert False"}
+    verdict, output, _ = await run(tmp_path, PYTEST, files, "test_a.py::test_it")
+    assert verdict == JobResult(True, None, (), (), (0,)), output
+
+
+@pytest.mark.parametrize(
+    ("notes", "way", "is_sound"),
+    [("last", "skip", True), ("last", "skip", False), ("first", "skip", False), ("first", "xfail", False)],
+)
+async def test_an_excused_failure_switches_off_no_other_test(tmp_path, notes, way, is_sound):
+    tests = f"def test_login(): assert False\ndef test_pay(): assert {is_sound}"
+    files = {"conftest.py": SKIPS_THE_REST % way + NOTES_FAILURES[notes], "test_a.py": tests}
+    verdict, output, _ = await run(tmp_path, PYTEST, files, "test_a.py::test_login")
+    assert (verdict.passed, verdict.test) == (is_sound, None if is_sound else "test_a.py::test_pay"), output
+
+
 INHERITED = {
     "base.py": "class Base:\n    def test_it(self): assert False",
     "test_a.py": "from base import Base\nclass TestA(Base): pass",

@@ -4,6 +4,7 @@ It compares the trees that were really merged, so neither the size of a change n
 edit. Each stretch of the chain is compared once, however many builds stand on it.
 """
 
+import asyncio
 import re
 import stat
 from collections.abc import Container, Iterable, Iterator, Sequence
@@ -20,7 +21,8 @@ from tollgate.core.gate import Gate
 from tollgate.core.model import MOST_PATHS, Build, Candidate
 from tollgate.core.quarantine.lists import still_holds
 from tollgate.core.quarantine.model import Listing, Withheld
-from tollgate.core.quarantine.own_files import Owners, OwnFiles
+from tollgate.core.quarantine.own_files import PROSE, Owners, OwnFiles
+from tollgate.git.command import GitFailed
 from tollgate.git.merge.folders import Folders
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.objects import Objects
@@ -31,6 +33,8 @@ from tollgate.runtime.turns import Turns
 # every test, and one of more bytes for every test that is known by a word. Each word is a search of its own.
 MOST_FILES, MOST_READ_BYTES, MOST_SEARCHED_BYTES = 20_000, 32 * 2**20, 2**30
 KEPT_LISTS, KEPT_ANSWERS = 4, 50_000
+# An admin waits for it.
+SEARCH_SECONDS = 10.0
 
 # By test, the last change that edits its file.
 Editors = dict[str, int]
@@ -130,6 +134,8 @@ class QuarantinedTests:
         own, objects = OwnFiles.of(test, ()), self._mirror.objects
         module = own.anywhere if own.anywhere and own.anywhere.endswith(".py") else None
         if not (module or named):
+            if own.ignores_case:
+                await self._require_spelled(own.words)
             return ()
         main = self._main_tree()
         if missing := missing_from(objects, main, named):
@@ -146,6 +152,17 @@ class QuarantinedTests:
         is_elsewhere = own.words and not (is_readable and own.words[0].encode() in objects.read(entry.id))
         # With no files, each that defines a function of that name counts.
         return () if is_elsewhere and not named else tuple(sorted({*named, *modules}))
+
+    async def _require_spelled(self, words: Sequence[str]) -> None:
+        """In a name of no known form, only its words lead to the test's file."""
+        search = ("grep", "--quiet", "-iFI", "--all-match", *(f"-e{word}" for word in words))
+        try:
+            async with asyncio.timeout(SEARCH_SECONDS):
+                await self._mirror.git(*search, self._main_tree(), "--", *(f":!*{each}" for each in PROSE))
+        except (GitFailed, TimeoutError):
+            raise Conflict(
+                "found no file of main that has every word of that name: say which defines it with --file"
+            ) from None
 
     def _with(self, dispatch: Dispatch, listing: Listing, withheld: Container[str]) -> Dispatch:
         given = {test: files for test, files in listing.items() if test not in withheld}

@@ -8,6 +8,7 @@ nothing to `--collect-only`.
 import contextlib
 import json
 import os
+import re
 import sys
 import time
 import traceback
@@ -23,6 +24,7 @@ LONG_SECONDS, LONGER = 10.0, 1.1
 # test starts must print what that test expects.
 OUTERMOST = "TOLLGATE_PYTEST"
 UNITTEST_TEARDOWN = {"tearDown", "doCleanups", "_callTearDown"}
+FIXTURES_TEARDOWN = ("_pytest.fixtures", "finish")
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -49,7 +51,9 @@ def pytest_configure(config: Any) -> None:
         config.pluginmanager.register(LongTests(config))
         quarantined = _quarantined()
         if quarantined:
-            config.pluginmanager.register(Quarantine(config, quarantined))
+            quarantine = Quarantine(config, quarantined)
+            config.pluginmanager.register(quarantine)
+            config.pluginmanager.register(ShownAsPassed(quarantine))
         only, first = os.environ.get("TOLLGATE_ONLY_TESTS", ""), os.environ.get("TOLLGATE_FIRST_TESTS", "")
         if only or first:
             config.pluginmanager.register(Focus(config, (only or first).split("\n"), then_rest=not only))
@@ -116,10 +120,15 @@ def _text_of(path: object) -> str:
 
 
 class Quarantine:
-    """Such a test runs, and its failure counts as an expected one. A name may be a file's or a class's."""
+    """Such a test runs, and its failure counts as an expected one. A name may be a file's or a class's.
+
+    A failure is excused only once it is logged. Until then, a plugin that reruns tests sees it as it is.
+    """
 
     def __init__(self, config: Any, names: "dict[str, list[str]]") -> None:
         self._config, self._names = config, names
+        # The functions that have been excused in this process.
+        self._excused: set[str] = set()
         self._modules = {name.partition("::")[0] for name in names}
         self._checkout = Path(os.environ.get("TOLLGATE_CHECKOUT", "/")).resolve()
 
@@ -153,23 +162,43 @@ class Quarantine:
         function = name.partition("[")[0].rpartition("::")[2]
         return body == module or (function[:1].islower() and "def " + function + "(" in _text_of(body))
 
+    def may_excuse(self, item: Any, call: Any) -> bool:
+        # A teardown also ends the fixtures that other tests have shared, so its errors are never excused.
+        return not _is_teardown(call) and any(self._is_watched(each, item) for each in self._names_of(item))
+
     @pytest.hookimpl(hookwrapper=True, tryfirst=True)
     def pytest_runtest_makereport(self, item: Any, call: Any) -> Any:
         report = (yield).get_result()
-        # A teardown also ends the fixtures that other tests have shared, so its errors are never excused.
-        if _is_teardown(call) or not (report.failed or report.when == "call"):
-            return
+        if vars(report).pop("tollgate_has_failed", False):
+            report.outcome = "failed"
+        elif report.skipped and self._is_switched_off(call):
+            vars(report).pop("wasxfail", None)
+            report.outcome = "failed"
+            report.longrepr = "A quarantined test's failure kept this one from running: " + str(
+                call.excinfo.value
+            )
         names = self._names_of(item)
-        if names:
-            report.tollgate_names = names
-        if names and report.failed and any(self._is_watched(each, item) for each in names):
+        if not names or _is_teardown(call) or not (report.failed or report.when == "call"):
+            return
+        report.tollgate_names = names
+        if report.failed and self.may_excuse(item, call):
             report.tollgate_excused = str(report.longrepr)
-            report.outcome, report.wasxfail = "skipped", "quarantined by Tollgate"
-        elif names and report.failed:
+            self._excused.add(item.name.partition("[")[0])
+        elif report.failed:
             report.tollgate_unwatched = str(_body_of(item))
 
-    def pytest_runtest_logreport(self, report: Any) -> None:
-        excused = getattr(report, "tollgate_excused", None)
+    def _is_switched_off(self, call: Any) -> bool:
+        """Such plugins name the test that has failed, and count on its failure to fail the run."""
+        words = re.findall(r"\w+", str(call.excinfo.value)) if call.excinfo and call.when == "setup" else []
+        is_by_a_mark = any(module == "_pytest.skipping" for module, _ in _calls_in(call))
+        return not is_by_a_mark and not self._excused.isdisjoint(words)
+
+    @pytest.hookimpl(hookwrapper=True, tryfirst=True)
+    def pytest_runtest_logreport(self, report: Any) -> Any:
+        excused = getattr(report, "tollgate_excused", None) if not report.passed else None
+        if excused is not None and report.failed:
+            report.outcome, report.wasxfail = "skipped", "quarantined by Tollgate"
+        yield
         for name in getattr(report, "tollgate_names", ()):
             if excused is not None:
                 _say(self._config, "EXCUSED", name)
@@ -181,10 +210,36 @@ class Quarantine:
             _say(self._config, "|", excused.replace("\n", "\n[tollgate] | "))
 
 
-def _is_teardown(call: Any) -> bool:
-    """Pytest reports the errors of unittest's teardown as part of the call, so the traceback must tell."""
+class ShownAsPassed:
+    """Plugins such as pytest-dependency note each result last, and skip the tests that depend on a failure.
+
+    They run between this hook and that of `Quarantine`, which gives the failure back.
+    """
+
+    def __init__(self, quarantine: Quarantine) -> None:
+        self._quarantine = quarantine
+
+    @pytest.hookimpl(hookwrapper=True)
+    def pytest_runtest_makereport(self, item: Any, call: Any) -> Any:
+        report = (yield).get_result()
+        if report.failed and call.when == "call" and self._quarantine.may_excuse(item, call):
+            report.outcome, report.tollgate_has_failed = "passed", True
+
+
+def _calls_in(call: Any) -> "list[tuple[str, str]]":
+    """The module and the function of each frame of its error."""
     frames = traceback.walk_tb(call.excinfo.tb) if call.excinfo else ()
-    return call.when == "teardown" or any(frame.f_code.co_name in UNITTEST_TEARDOWN for frame, _ in frames)
+    return [(frame.f_globals.get("__name__", ""), frame.f_code.co_name) for frame, _ in frames]
+
+
+def _is_teardown(call: Any) -> bool:
+    """The traceback must tell, since pytest reports the errors of unittest's teardown as part of the call.
+
+    It also ends a fixture that has parameters during the set-up of the first test with the next one.
+    """
+    calls = _calls_in(call)
+    is_unittests = any(function in UNITTEST_TEARDOWN for _, function in calls)
+    return call.when == "teardown" or FIXTURES_TEARDOWN in calls or is_unittests
 
 
 def _path_of(item: Any) -> Path:
