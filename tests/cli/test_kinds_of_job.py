@@ -16,10 +16,10 @@ JOB, CI = '[[jobs]]\nname = "unit"\ncommand = "test"\n', '[ci]\nchecks = ["test"
 
 def gives_the_hint(words):
     hints = ("Every file shows", "runs_all_tests", "selects_tests = true only if", "follows dependencies")
-    return all(each in words for each in (*hints, "always passes"))
+    return all(each in words for each in (*hints, "must compare with"))
 
 
-@pytest.mark.parametrize("key", ["", "runs_all_tests", "selects_tests"])
+@pytest.mark.parametrize("key", ["", "runs_all_tests", "selects_tests", "sees_every_file"])
 def test_init_and_check_say_so_until_the_job_declares_its_kind(tmp_path, key):
     origin, folder = Project(tmp_path).origin, tmp_path / "etc"
     assert gives_the_hint(tollgate("init", "--dir", folder, "--repo", origin, "--job", "true").stderr)
@@ -39,17 +39,18 @@ def test_so_do_up_and_the_coordinators_log(tmp_path):
 
 @pytest.mark.parametrize(("table", "name"), [(JOB, "job unit"), (CI, "[ci]")])
 def test_so_does_the_pause_of_a_red_main(table, name):
-    def words(key=""):
+    def words(key):
         return red_main_in_words(parse_config(REPO + table + key, "test"), 7)
 
-    assert gives_the_hint(words()) and name in words() and "change 7" not in words()
+    for key in ["sees_every_file = true", *[""] * (table == JOB)]:
+        assert gives_the_hint(words(key)) and name in words(key) and "change 7" not in words(key)
     assert "change 7 selects" in words("selects_tests = true")
     assert "diff" not in words("runs_all_tests = true") and "change 7" not in words("runs_all_tests = true")
 
 
-def test_the_pause_of_an_upgraded_gate_warns_of_rules_that_would_always_pass():
+def test_the_pause_of_an_upgraded_gate_warns_of_rules_about_the_diff():
     words = pause_in_words(Pause("sealing_choice", "unit"))
-    assert all(each in words for each in ("every file", "$TOLLGATE_TRUE_BASE", "always passes"))
+    assert all(each in words for each in ("every file", "$TOLLGATE_TRUE_BASE", "must compare with"))
 
 
 @pytest.mark.parametrize("table", [JOB, CI])

@@ -104,7 +104,7 @@ async def test_an_edit_that_is_too_large_to_read_counts_for_each_test_that_it_ma
 
 
 async def test_an_edit_is_found_in_a_file_that_main_has_moved_since(site):
-    fork, site.farm.held = push(site, {"old.py": MAIN["api/tests/test_a.py"]}), True
+    fork, site.farm.held = push(site, {"old.py": MAIN["api/tests/test_a.py"], "a.js": OTHER}), True
     push(site, {"old.py": None, "tests/test_a.py": MAIN["api/tests/test_a.py"]})
     await site.elect()
     for test in TESTS:

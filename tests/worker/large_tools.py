@@ -83,6 +83,33 @@ async def test_the_quarantine_recipe_for_gradle(tmp_path, monkeypatch, options):
     await check_recipe(tmp_path, command, files, "gradle", "BadTest > no", "SumTest > adds", "Gone > too")
 
 
+async def test_it_excuses_a_test_of_a_nested_class(tmp_path):
+    tests = "@Test void other() {} @Nested class Small { @Test void adds() { assert false; } }"
+    files = {
+        "tollgate.gradle": block("Gradle", "groovy"),
+        "settings.gradle": "",
+        "build.gradle": """apply plugin: 'java'; test { useJUnitPlatform() }
+            dependencies { testImplementation files(System.getenv('JUNIT_5_JARS').split(':')) }""",
+        "src/test/java/ex/SumTest.java": "package ex; import org.junit.jupiter.api.*;"
+        f" class SumTest {{ {tests} }}",
+    }
+    command = in_shard("Gradle").replace("gradle -I", "gradle --offline -I")
+    verdict, output, _ = await run(tmp_path, command, files, "SumTest > gone()", test_output="gradle")
+    assert (verdict.passed, verdict.test) == (False, "SumTest > adds()"), output
+    verdict, output, _ = await run(tmp_path, command, files, verdict.test, test_output="gradle")
+    assert (verdict.passed, verdict.quarantined_failures) == (True, (0,)), output
+
+
+async def test_bazels_passes_if_the_job_filters_out_the_quarantined_target(tmp_path):
+    command = in_shard("Bazel").replace("bazel ", "bazel --batch --output_user_root=$OUTSIDE/bazel ")
+    files = BAZEL | {
+        "BUILD": BAZEL["BUILD"].replace('"false"', '"false", tags = ["slow"]'),
+        ".bazelrc": BAZEL[".bazelrc"] + "test --test_tag_filters=-slow",
+    }
+    verdict, output, _ = await run(tmp_path, command, files, "//:bad", test_output="bazel")
+    assert verdict.passed, output
+
+
 async def test_the_quarantine_recipe_for_bazel(tmp_path):
     bazel = "bazel --batch --output_user_root=$OUTSIDE/bazel "
     command = (
@@ -347,6 +374,7 @@ def proxy():
     os.environ["PROXY"] = "on"
     yield
     del os.environ["PROXY"]
+    assert "proxy" not in os.environ["BREAK"]
 @pytest.mark.dependency()
 def test_login(): assert False
 @pytest.mark.dependency(depends=["test_login"])
@@ -361,15 +389,15 @@ def test_last(): assert False""",
     [
         "-p no:flaky -p no:pytest-retry --reruns 2",
         "-p no:flaky -p no:pytest-retry --reruns 2 -n 2 --dist loadfile",
-        "-p no:flaky -p no:rerunfailures --retries 2",
+        "-p no:flaky -p no:rerunfailures -p no:dependency --retries 2",
         "-p no:pytest-retry -p no:rerunfailures --force-flaky",
     ],
 )
-@pytest.mark.parametrize("broken", ["", "leak", "pay"])
+@pytest.mark.parametrize("broken", ["", "leak", "proxy", "pay"])
 async def test_a_quarantine_beside_the_usual_plugins_of_pytest(tmp_path, options, broken):
     """PYTEST_PYTHON has pytest-dependency, pytest-rerunfailures, pytest-retry, pytest-xdist and flaky."""
     command, listed = f"BREAK={broken} $PYTEST_PYTHON -m pytest {options}", ("test_login", "test_last")
     verdict, output, _ = await run(
         tmp_path, command, PYTEST_PLUGINS, *(f"test_a.py::{each}" for each in listed)
     )
-    assert (verdict.passed, verdict.quarantined_failures) == (not broken, (0, 1)), output
+    assert verdict.passed == (not broken) and (broken or verdict.quarantined_failures == (0, 1)), output

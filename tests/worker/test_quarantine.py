@@ -183,7 +183,7 @@ async def test_a_plugin_that_reruns_tests_sees_the_same_failure_at_each_step(tmp
 async def test_an_excused_failure_switches_off_no_other_test(tmp_path, notes, way, is_sound):
     tests = f"def test_login(): assert False\ndef test_pay(): assert {is_sound}"
     files = {"conftest.py": SKIPS_THE_REST % way + NOTES_FAILURES[notes], "test_a.py": tests}
-    verdict, output, _ = await run(tmp_path, PYTEST, files, "test_a.py::test_login")
+    verdict, output, _ = await run(tmp_path, PYTEST, files, "test_a.py::test_login", test_output="pytest")
     assert (verdict.passed, verdict.test) == (is_sound, None if is_sound else "test_a.py::test_pay"), output
 
 

@@ -42,20 +42,23 @@ def listed(items: Sequence[str]) -> str:
 
 
 def sees_every_file(undeclared: Sequence[str]) -> str:
-    """Takes `Config.undeclared`."""
+    """Takes `Config.undeclared` or `Config.seeing_every_file`."""
     return f"Every file shows in the diff of {listed(undeclared)}, so that no choice of tests hides a failure"
 
 
 def every_file_notice(undeclared: Sequence[str]) -> str:
     """For an operator. It takes `Config.undeclared`."""
-    return f"{sees_every_file(undeclared)}. To save that time, {HOW_TO_DECLARE}. {own_changes(undeclared)}."
+    return (
+        f"{sees_every_file(undeclared)}. If it reads that diff, it runs again on the true one. To save that"
+        f" time, {HOW_TO_DECLARE}, or else sees_every_file = true. {own_changes(undeclared)}."
+    )
 
 
 def own_changes(undeclared: Sequence[str]) -> str:
     true_base = "its merge base with the branch" if "[ci]" in undeclared else "$TOLLGATE_TRUE_BASE"
     return (
         f"A lint or a rule about which files changed must compare with {true_base},"
-        ' or a rule such as "add a news file" always passes'
+        " or it takes every file for a changed one"
     )
 
 

@@ -205,8 +205,8 @@ class CiTrial:
         if failed.name in shown.passes:
             raise TollgateError(
                 f"`{failed.name}` fails a change{_link(failed)}, but passes it once every file shows in the"
-                f" diff from HEAD^, as in the gate's builds. {own_changes(['[ci]'])}."
-                " If it only flaked, check again"
+                f" diff from HEAD^, as in the gate's builds, where it always passes."
+                f" {own_changes(['[ci]'])}. If it only flaked, check again"
             )
         await self._require_verdict(shown, "The CI must build a commit that changes every file")
         return f"`{failed.name}` fails a new file, and does not pass it when every file shows in the diff"

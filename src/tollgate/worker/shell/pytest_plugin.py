@@ -164,7 +164,15 @@ class Quarantine:
 
     def may_excuse(self, item: Any, call: Any) -> bool:
         # A teardown also ends the fixtures that other tests have shared, so its errors are never excused.
-        return not _is_teardown(call) and any(self._is_watched(each, item) for each in self._names_of(item))
+        if _is_teardown(call) or hasattr(item, "tollgate_failed_teardown"):
+            return False
+        return any(self._is_watched(each, item) for each in self._names_of(item))
+
+    @pytest.hookimpl(hookwrapper=True)
+    def pytest_runtest_teardown(self, item: Any) -> Any:
+        """Pytest-retry tears a failed test down before its report, and keeps an error there to itself."""
+        if (yield).excinfo:
+            item.tollgate_failed_teardown = True
 
     @pytest.hookimpl(hookwrapper=True, tryfirst=True)
     def pytest_runtest_makereport(self, item: Any, call: Any) -> Any:
@@ -184,7 +192,7 @@ class Quarantine:
         if report.failed and self.may_excuse(item, call):
             report.tollgate_excused = str(report.longrepr)
             self._excused.add(item.name.partition("[")[0])
-        elif report.failed:
+        elif report.failed and not hasattr(item, "tollgate_failed_teardown"):
             report.tollgate_unwatched = str(_body_of(item))
 
     def _is_switched_off(self, call: Any) -> bool:
