@@ -156,6 +156,12 @@ async def test_a_job_tests_its_own_tree_and_not_an_installed_clone(
     assert not list(checkout.glob("**/.venv"))
 
 
+async def test_also_if_only_its_script_names_an_environment_in_the_home(tmp_path, home, checkout):  # noqa: F811
+    write(make_venv(home / ".virtualenvs/app") / "app.pth", f"{make_clone(home / 'project')}/api/src")
+    write(checkout / "test.sh", ". ~/.virtualenvs/app/bin/activate; python -m app.value")
+    assert (await output_of(tmp_path, "sh test.sh")).endswith("]\nown\n")
+
+
 def test_so_does_that_of_an_ordinary_account(tmp_path, home, checkout, monkeypatch):  # noqa: F811
     monkeypatch.setenv("PWD", str(clone := make_clone(home / "project")))
     assert passes_in_user_namespace(1000, tmp_path, f"cd {clone} && grep own api/src/app/value.py")

@@ -7,6 +7,7 @@ environment, stay as they are.
 
 import contextlib
 import functools
+import glob
 import os
 import re
 import subprocess
@@ -19,11 +20,13 @@ from tollgate.worker.sandbox.mounts import Mounts
 
 # These are below a prefix such as /usr/local. The last is for pyenv, whose folder on PATH has only shims.
 _PYTHONS_PACKAGES = ("lib/python*/*-packages", "versions/*/lib/python*/site-packages")
+# A script in the tree may activate an environment at one of these places in the home.
+_ENVIRONMENTS = ("*", ".local", ".venv", ".virtualenvs/*", "*conda*/envs/*", "miniforge*/envs/*")
 _NODES_PACKAGES = ("lib/node_modules/*", "lib/node_modules/@*/*")
 _EDITABLE = re.compile(r".*\.(pth|egg-link)|_.*editable.*\.py")
 _PATH = re.compile(r"""(?:^|(?<=[\s:='"]))(?:~|\$HOME|\$\{HOME\})?/[^\s:;'"]+""")
 _QUOTED_OR_WHOLE_LINE = re.compile(r"""(?m)(?<=['"])/[^'"\n]+|^/.+""")
-SAMPLE_SIZE = 200
+SAMPLE_SIZE = 40
 
 
 class _Identity(NamedTuple):
@@ -36,7 +39,8 @@ def redirect_working_copies(
     mounts: Mounts, checkout: Path, origin: str | None, named: set[Path], listed: Iterable[Path], home: Path
 ) -> list[Path]:
     """Returns the copies that the `named` paths lead to. `origin` is the repository's address, if known."""
-    prefixes = {home / ".local", *(parent for path in named for parent in [path, *path.parents][:3])}
+    prefixes = {str(parent) for path in named for parent in (path, path.parent, path.parent.parent)}
+    prefixes.update(*(_matching(str(home), each) for each in _ENVIRONMENTS))
     found = {*named, *_installed_from(prefixes)}
     # The last step may be a link that leads out again, as a virtual environment's Python is.
     leads = {Path(os.path.realpath(each)) for path in found for each in (path, path.parent)}
@@ -56,21 +60,27 @@ def paths_named_by(command: str, environment: Mapping[str, str], home: Path) -> 
     return {Path(word) for word in words if word.startswith("/")}
 
 
-def _installed_from(prefixes: Iterable[Path]) -> Iterator[Path]:
+def _installed_from(prefixes: Iterable[str]) -> Iterator[Path]:
     for prefix in prefixes:
-        with contextlib.suppress(OSError):
-            yield from (path for each in _NODES_PACKAGES for path in prefix.glob(each) if path.is_symlink())
-            for folder in (folder for each in _PYTHONS_PACKAGES for folder in prefix.glob(each)):
+        for pattern in _NODES_PACKAGES:
+            yield from map(Path, filter(os.path.islink, _matching(prefix, pattern)))
+        for folder in (folder for pattern in _PYTHONS_PACKAGES for folder in _matching(prefix, pattern)):
+            with contextlib.suppress(OSError):
                 for name in filter(_EDITABLE.fullmatch, os.listdir(folder)):  # noqa: PTH208
                     with contextlib.suppress(OSError):
-                        text = (folder / name).read_text(errors="replace").replace("\0", "")
+                        text = Path(folder, name).read_text(errors="replace").replace("\0", "")
                         yield from map(Path, _QUOTED_OR_WHOLE_LINE.findall(text))
+
+
+def _matching(folder: str, pattern: str) -> list[str]:
+    """This is done for every job, and `Path` is slow."""
+    return glob.glob(f"{glob.escape(folder)}/{pattern}")  # noqa: PTH207
 
 
 def _is_of_repository(top: Path, checkout: Path, origin: str | None) -> bool:
     """Most workers are not told the origin's address, and a clone may have a fork's."""
     remotes, sample = _identity(top, _stamp(top))
-    return origin in remotes or 2 * sum(os.path.lexists(checkout / path) for path in sample) > len(sample)
+    return origin in remotes or 2 * sum(os.path.lexists(f"{checkout}/{path}") for path in sample) > len(sample)
 
 
 def _stand_ins(
