@@ -192,7 +192,7 @@ def test_a_worker_outlives_a_folder_that_it_may_not_delete(gate, project):
 @needs_root
 def test_a_worker_outlives_a_job_that_fills_its_disk(gate, project):
     fills = "git diff --name-only $TOLLGATE_TRUE_BASE | grep fill"
-    gate.job = f"if {fills}; then head -c 16M /dev/zero >big; fi; {gate.job}"
+    gate.job = f"set +e; if {fills}; then head -c 16M /dev/zero >big; fi; {gate.job}"
     gate.up("--workers", 1)
     gate.cli("down")
     shutil.rmtree(machine := gate.folder / "nodes/machine-1")

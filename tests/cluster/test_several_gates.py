@@ -139,7 +139,7 @@ def test_a_job_that_was_written_for_another_branch_sees_the_change(gate):
     job = " && ".join(["git fetch --prune", *(f"git diff --name-only {b}...HEAD | grep fix" for b in bases)])
     gate.up("--branch", "trunk", settings=f"{RELEASE}[[gates.jobs]]\ncommand = '{job}; true'\n")
     gate.cli("approve", gate.project.branch("fix"), "--gate", "rel", "--wait")
-    assert gate.cli("logs", 1, "--gate", "rel").stdout.splitlines().count("fix") == len(bases)
+    assert gate.cli("logs", 1, "--gate", "rel").stdout.splitlines().count("fix") == 2 * len(bases)
 
 
 @pytest.mark.parametrize("refs", ["refs/heads/*", "refs/*"])

@@ -114,7 +114,7 @@ class CiTrial:
             findings["controls"] = lambda: self._judge_control(control)
         if self._has_passed(control):
             findings["failures"] = lambda: self._judge_garbled(garbled, len(tests))
-        if is_undeclared(self._ci):
+        if is_undeclared(self._ci) and self._has_ended(change):
             shown = self._build("chain", edited, self._showing_every_file(edited))
             await self._reports.expect(shown.commit)
             try:
