@@ -43,3 +43,5 @@ A review argued that it has none. That holds wherever the package fails on every
 | It passes alone, but failed behind a withdrawn change that selected the red one. | It may be good in both. | In the outage it may have broken that package, which promise 4 rules out. |
 
 So only the pause is right in both. The argument does not cover a package that passes on an earlier main, for which the design above is still unbuilt. Nor does it cover the direct pushes that a restore makes a change owe, since the origin could record which of them a lost build showed. Neither was tried.
+
+**In 0.8.0.** It is still open for a job that declares no kind. [The second run](../second-run.md#what-it-does-not-mend) gave a way to try both bases, but a lint and a selector in an outage give the same pair of results. `test_a_lint_of_the_diff_does_not_turn_a_green_main_red` is its expected failure.

@@ -325,6 +325,15 @@ def test_changes_without_the_news_file_that_the_job_demands_fail(gate, project, 
     gate.check_promises()
 
 
+@pytest.mark.parametrize("declared", [pytest.param("", marks=OPEN), "[[jobs]]\nruns_all_tests = true"])
+def test_a_lint_of_the_diff_does_not_turn_a_green_main_red(gate, project, declared):
+    project.branch("unclean", {"b/old": "FIXME\n"})
+    project.git("push", "origin", "unclean:main")
+    gate.job = f"! grep -qs FIXME /dev/null $({CHANGED})"
+    api = gate.up(settings=declared)
+    assert ending_or_pause(api, api.approve(edits(project, 1)[0])) == "merged"
+
+
 @pytest.mark.parametrize(
     ("reads", "declared", "bases"),
     [
