@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tollgate.base.config_file import load_config
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import Tenant, repository_of
-from tollgate.core.model import Pause
+from tollgate.core.model import Change, Pause
 from tollgate.core.pausing.pauses import Pauses
 from tollgate.core.state import State
 
@@ -130,7 +130,7 @@ def test_a_wrong_name_lists_the_right_ones(load):
 
 
 def test_a_restores_hint_confirms_the_changes_of_no_other_gate(load):
-    (state := State()).untraced = {3}
+    state = State(untraced={3}, changes={3: Change(id=3, commit="c", key="k", approved_at=1, place=3)})
     words = Pauses(load(RELEASE).every_gate[1], state).in_words(Pause("restored"))
     assert "`tollgate resume --confirm IDS --gate rel`" in words
 
