@@ -57,10 +57,13 @@ class Machine:
         assert await self.workspace.check_out(supply, user) == supply.ticket.tree
         return supply.ticket.tree
 
-    async def run(self, command, *commits, isolation=ISOLATED, attempt=1, **keys):
-        """Returns the verdict and the output of a job, as a worker prepares and runs it."""
+    async def run(self, command, *commits, isolation=ISOLATED, attempt=1, first="set +e; ", **keys):
+        """Returns the verdict and the output of a job, as a worker prepares and runs it.
+
+        Like those of `shell_runner`, it goes on after a failure, unless it is given another `first`.
+        """
         supply, folder = await self.supply(*commits), self.workspace.folder.parent
-        job, tree = Job(command=command, **keys), supply.ticket.tree
+        job, tree = Job(command=first + command, **keys), supply.ticket.tree
         given = Assignment(
             build=1, attempt=attempt, tree=tree, supply=supply, job=job, shard=0, lease_seconds=60
         )

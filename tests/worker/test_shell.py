@@ -66,7 +66,7 @@ async def test_any_ending_but_status_zero_is_a_failure(tmp_path, isolation, comm
     [("false\necho next", False), ("false; echo next", False), ("set +e\nfalse\necho next", True)],
 )
 async def test_any_line_can_fail_a_job(machine, command, has_passed):
-    assert await machine.run(command) == (JobResult(has_passed), "next\n" * has_passed)
+    assert await machine.run(command, first="") == (JobResult(has_passed), "next\n" * has_passed)
 
 
 async def test_a_job_is_told_its_shard_and_none_of_the_gates_secrets(tmp_path, isolation, monkeypatch):
