@@ -2,7 +2,7 @@
 
 ## The problem
 
-Such a job gets [a made base](every-file.md), against which every file shows, so that a script which picks tests by the diff runs them all. A rule such as "add a news file" then always passes, and so does `towncrier check`. Both may run the same `git diff`, so no one base serves both ([bug 291](bugs/README.md#selection-of-tests)).
+Such a job gets [a made base](every-file.md), against which every file shows, so that a script which picks tests by the diff runs them all. A rule such as "add a news file" then always passes, and so does `towncrier check`. Both may run the same `git diff`, so no one base serves both ([bug 291](bugs/291-news-rule-always-passes.md)).
 
 ## Options
 

@@ -72,6 +72,7 @@ Most of these bugs were in the account of tests that a change owed, which [three
 - [new-squash-forgets-dropped-file](new-squash-forgets-dropped-file.md): The squash of a failed fix skipped the tests of a file that the fix had put back (0.6.0)
 - [new-true-base-hides-outage](new-true-base-hides-outage.md): With the manual's recipe for `pre-commit`, one outage failed every good change (0.6.0)
 - [new-widened-build-never-starts](new-widened-build-never-starts.md): A widened build never started on a slow git host (0.6.0)
+- [291-news-rule-always-passes](291-news-rule-always-passes.md): A rule such as "add a news file" always passed
 
 ## Verdicts and proofs
 
@@ -401,6 +402,7 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [new-second-late-failure-dropped](new-second-late-failure-dropped.md): A second late failure left no trace (0.6.0)
 - [new-two-pendings-with-no-link](new-two-pendings-with-no-link.md): A CI that wrote `pending` twice with no link lost every build (0.6.0)
 - [new-unconfirmed-pass-blames-change](new-unconfirmed-pass-blames-change.md): An outage of Gitea's webhooks failed a change whose jobs all passed (0.6.0)
+- [292-made-parent-meets-a-push-rule](292-made-parent-meets-a-push-rule.md): Under `[ci]`, a host's rule on paths refused every build, and `check` found nothing
 
 ## Restores, take-overs and dry runs
 
@@ -607,6 +609,10 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [287-hidden-engine-skips-tests](287-hidden-engine-skips-tests.md): Docker was hidden without a word, so its tests were skipped and a break landed
 - [288-job-tests-the-operators-clone](288-job-tests-the-operators-clone.md): With an editable install, jobs tested the operator's clone
 - [290-venv-in-tmp](290-venv-in-tmp.md): A virtual environment in `/tmp` silently became its base Python
+- [289-only-the-last-line-counts](289-only-the-last-line-counts.md): In a job of several lines, only the last could fail it
+- [293-quarantine-excuses-too-much](293-quarantine-excuses-too-much.md): A quarantine excused a broken teardown, or switched off other tests
+- [294-quarantine-recipes](294-quarantine-recipes.md): The quarantine's recipes for Bazel and Gradle failed ordinary jobs
+- [new-quarantine-without-a-file](new-quarantine-without-a-file.md): An edit of a quarantined test's own file was excused, if that file spelled no part of its name
 
 ## Secrets and access
 

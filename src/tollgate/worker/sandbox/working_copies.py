@@ -80,7 +80,9 @@ def _matching(folder: str, pattern: str) -> list[str]:
 def _is_of_repository(top: Path, checkout: Path, origin: str | None) -> bool:
     """Most workers are not told the origin's address, and a clone may have a fork's."""
     remotes, sample = _identity(top, _stamp(top))
-    return origin in remotes or 2 * sum(os.path.lexists(f"{checkout}/{path}") for path in sample) > len(sample)
+    return origin in remotes or 2 * sum(os.path.lexists(f"{checkout}/{path}") for path in sample) > len(
+        sample
+    )
 
 
 def _stand_ins(
