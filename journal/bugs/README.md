@@ -624,6 +624,8 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [195-secret-from-a-file](195-secret-from-a-file.md): A secret from a file reached the log, and so the pull request
 - [196-cloud-logins](196-cloud-logins.md): A job read the account's logins for clouds and clusters
 - [197-other-accounts](197-other-accounts.md): Any local account read the source and the logs, and pushed to the server of `up`
+- [304-second-mount-shows-secrets](304-second-mount-shows-secrets.md): A job read the admin's token and `~/.ssh` through a second mount of the same disk
+- [305-sockets-and-logins-in-a-trys-reach](305-sockets-and-logins-in-a-trys-reach.md): A try reached sockets on a read-only volume, tokens under `/usr`, and the logins of Docker and conda
 - [k31-credentials-missed](k31-credentials-missed.md): A job could read credentials that the hiding missed
 - [new-credentials-elsewhere](new-credentials-elsewhere.md): A job read listed credentials that were not in their usual place (0.4.0)
 - [new-job-user-sees-credentials](new-job-user-sees-credentials.md): With a job user, only their modes kept the worker's credentials from jobs (0.4.0)

@@ -43,6 +43,7 @@ $in_world sh -ec 'ip address add {WORLD}/24 dev theirs; ip address add {WORLD_6}
     ip address add {WORLD_ON_LINK}/64 dev theirs nodad; ip link set theirs up'
 ip address add fe80::2/64 dev ours nodad
 eval "$ROUTE"
+eval "$FIRST"
 cd "$REPOSITORY"
 $in_world "$0" -m tests.worker.own_host serve {WORLD} {WORLD_6} {WORLD_ON_LINK}%theirs &
 "$0" -m tests.worker.own_host serve 127.0.0.53 &
@@ -60,11 +61,13 @@ def output_on_own_host(
     sealed=True,
     is_try=False,
     bridge=False,
+    first="",
 ) -> str:
-    """Each job starts once the one before it has printed, or ended."""
+    """Each job starts once the one before it has printed, or ended. `first` prepares the machine."""
     variables = {"ROUTE": ROUTES[route], "ACCOUNT": ACCOUNTS[account], "RESOLVER": resolver}
     variables |= {
         "REPOSITORY": str(Path(__file__).parents[2]),
+        "FIRST": first,
         "SEALED": "yes" * sealed,
         "TRY": "yes" * is_try,
     }

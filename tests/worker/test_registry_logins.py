@@ -30,6 +30,7 @@ FILES = {
     ".yarnrc": ('registry "https://a/"\n"//a/:_authToken" "SECRET"\n', 'registry "https://a/"\n'),
     ".yarnrc.yml": (YARN % "SECRET", YARN % '""'),
     ".config/pip/pip.conf": ("index-url = https://me@a:SECRET@a/", "index-url = https://a/"),
+    ".condarc": ("- https://a/t/SECRET/team\n- https://a/t/${T}/b", "- https://a/team\n- https://a/t/${T}/b"),
     ".config/go/env": ("GOPROXY=https://me:SECRET@a,direct", "GOPROXY=https://a,direct"),
     ".gradle/gradle.properties": (f"gpr.key=SECRET\n{GRADLE}nexusPass = \\\nSECRET", GRADLE),
     **dict.fromkeys(
@@ -65,3 +66,28 @@ async def test_a_login_is_hidden_unless_listed_in_a_valid_file(tmp_path, home, m
 )
 async def test_a_login_that_only_names_a_variable_stays(tmp_path, home, name, text):  # noqa: F811
     assert await output_of(tmp_path, f"cat {write(home / name, text)}") == text
+
+
+@pytest.mark.parametrize(
+    ("variable", "value", "file", "usual"),
+    [
+        ("DOCKER_CONFIG", "moved", "moved/config.json", ".docker/config.json"),
+        ("PGPASSFILE", "moved", "moved", ".pgpass"),
+        ("NPM_CONFIG_USERCONFIG", "moved", "moved", ".npmrc"),
+        ("PIP_CONFIG_FILE", "moved", "moved", ".config/pip/pip.conf"),
+        ("CONDARC", "moved", "moved", ".condarc"),
+    ],
+)
+async def test_a_login_is_hidden_where_a_variable_moves_it(
+    tmp_path,
+    home,  # noqa: F811
+    monkeypatch,
+    variable,
+    value,
+    file,
+    usual,
+):
+    text, left = FILES[usual]
+    write(home / file, text.replace("SECRET", SECRET))
+    monkeypatch.setenv(variable, str(home / value))
+    assert await output_of(tmp_path, f"cat {home / file} 2>&- || printf absent") == left

@@ -28,17 +28,20 @@ def _tables(config: Config) -> Any:
     return msgspec.json.decode(msgspec.json.encode(config))
 
 
-def _edit(table: Any, old: dict[str, Any], new: dict[str, Any]) -> None:
-    """Touches only the keys whose values differ. Defaults are in neither `old` nor `new`."""
+def _edit(table: Any, old: dict[str, Any], new: dict[str, Any], *, inherits: bool = False) -> None:
+    """Touches only the keys whose values differ. Defaults are in neither `old` nor `new`.
+
+    An empty table is the same as none, unless `table` then `inherits` it, as a gate does.
+    """
     for key in old.keys() - new.keys():
         table.pop(key, None)
     for key, value in new.items():
-        if value == old.get(key, {}):
+        if value == old.get(key, None if inherits else {}):
             continue
         if key in table and isinstance(value, dict):
             _edit(table[key], old.get(key, {}), value)
-        elif key in ("jobs", "gates") and len(value) == len(old.get(key, ())):
-            for tables in zip(table[key], old[key], value, strict=True):
-                _edit(*tables)
+        elif key in ("jobs", "gates") and key in table and len(value) == len(old.get(key, ())):
+            for tables in zip(table[key], old.get(key, ()), value, strict=True):
+                _edit(*tables, inherits=key == "gates")
         else:
             table[key] = value

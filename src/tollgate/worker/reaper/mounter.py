@@ -16,7 +16,7 @@ MS_RDONLY, MS_NOSUID, MS_NODEV, MS_NOEXEC, MS_REMOUNT = 1, 2, 4, 8, 32
 MS_BIND, MS_REC = 1 << 12, 1 << 14
 # A larger file is read-only, where a smaller one would be copied.
 LARGEST_COPY_BYTES = 2**20
-NEVER_SKIPPED = ("stage", "own_root", "use_stand_in")
+NEVER_SKIPPED = ("stage", "own_root", "bar_sockets", "use_stand_in")
 MNT_DETACH = 2
 # Where the machine's root is, until the job's own has been set up.
 OLD_ROOT = "/.tollgate-machine"
@@ -36,6 +36,7 @@ class Mounter:
         self._disk: Path | None = None
         self._stand_in = Path()
         self._old_root = ""
+        self._with_sockets: tuple[str, ...] = ()
         # The devices of the overlays whose changes end with the job.
         self._copies: set[int] = set()
         # A home may have more entries than a process may usually open.
@@ -186,9 +187,30 @@ class Mounter:
     def write(self, path: str) -> None:
         _bind(str(self._original(path)), path)
 
+    def bar_sockets(self, _: str, spared: str) -> None:
+        """From now on, `read` passes on no socket, except in the `spared` folders."""
+        self._with_sockets = tuple(f"{folder}/" for folder in spared.split("\0"))
+
     def read(self, path: str) -> None:
-        self.write(path)
-        _make_read_only(path)
+        original, bars = self._original(path), self._with_sockets
+        if bars and (original.is_socket() or original.is_fifo()):
+            self.conceal(path)
+        elif bars and original.is_dir() and not f"{path}/".startswith(bars):
+            self._read_through_overlay(path)
+        else:
+            self.write(path)
+            _make_read_only(path)
+
+    def _read_through_overlay(self, folder: str) -> None:
+        """A socket refuses whoever comes through one. A folder that can't have one is shown empty."""
+        try:
+            options = f"lowerdir={self._original(folder)}:empty"
+            _mount("overlay", folder, "overlay", MS_RDONLY | MS_NOSUID | MS_NODEV, options)
+        except OSError:
+            self.hide_around(folder)
+            for path in self._originals:
+                if path.startswith(f"{folder}/"):
+                    self.make(path)
 
     def seal(self, mount_point: str) -> None:
         _make_read_only(mount_point)

@@ -4,6 +4,7 @@ Start with `sandbox`, which puts the plan together from the others:
 
 - `isolation` has the operator's settings, and says whether this machine can seal a job.
 - `mounts` turns rules about paths into the steps that make the job's view of the file system.
+- `mount_table` finds the other paths of a file that is to be hidden.
 - `own_folders` gives the job its home and root, and `programs` protects the code that runs outside it.
 - `engines` fails a job that calls a hidden container engine, and `working_copies` keeps it from testing
   another clone.

@@ -16,6 +16,7 @@ from tollgate.worker.secrets.variables import SHORTEST_SECRET, assignments_in, i
 
 # Services keep their sockets there, and container engines their secrets.
 RUN = Path("/run")
+DEVICES = Path("/dev")
 NAME_SERVERS = Path("/etc/resolv.conf")
 
 
@@ -69,13 +70,16 @@ class Confined:
         """Returns the sockets that the try may reach."""
         return {path for path in found if is_within(path, self.shown)}
 
-    def withhold_paths(self, mounts: Mounts, sockets: Iterable[Path]) -> None:
+    def withhold_paths(self, mounts: Mounts, sockets: Iterable[Path], shared: Iterable[Path]) -> None:
         """Call it before any path is allowed. A listed folder is empty, so a lock in it still works."""
         mounts.allow(Access.SCRATCH, [RUN])
         on_path = map(Path, os.environ.get("PATH", "").split(os.pathsep))
         mounts.allow(Access.READ, [path for path in (NAME_SERVERS, *on_path) if is_within(path, [RUN])])
         mounts.allow(Access.FRESH, self._for_others)
-        mounts.disconnect({*sockets} - self.sockets(sockets))
+        mounts.bar_sockets(spared=shared)
+        # Devices don't work through an overlay, so the sockets among them are hidden one by one.
+        found = {*sockets, *filter(Path.is_socket, DEVICES.iterdir())}
+        mounts.disconnect(found - self.sockets(found))
 
     def withhold_secret_files(self, mounts: Mounts) -> None:
         variables = {name: value for name, value in os.environ.items() if name not in self._named.secrets}

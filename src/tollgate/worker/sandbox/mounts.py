@@ -12,6 +12,7 @@ from enum import Enum
 from pathlib import Path
 
 from tollgate.worker.reaper.mounter import Step
+from tollgate.worker.sandbox.mount_table import MountTable, is_under
 
 
 class Access(Enum):
@@ -39,6 +40,9 @@ ON_OWN_DISK = (Access.FRESH, Access.OWN)
 EMPTIED = (*CONCEALED, *ON_OWN_DISK)
 _ACTIONS = {Access.FRESH: "own", Access.FOREIGN: "copy"}
 UNMOVABLE = ("/sys/", "/proc/")
+# No overlay can stand in for these.
+OF_THE_KERNEL = ("/dev", "/proc", "/sys")
+_NEEDED_BY_ALL = (*OF_THE_KERNEL, "/dev/pts", "/dev/null", "/etc/hosts", "/etc/resolv.conf", "/usr", "/run")
 
 
 class Mounts:
@@ -65,6 +69,8 @@ class Mounts:
         self._sockets: set[str] = set()
         self._in_reach: set[str] = set()
         self._cut_off: set[str] = set()
+        # If this is set, only these read-only folders pass their sockets on.
+        self._with_sockets: tuple[str, ...] = ()
         self._frozen: set[str] = set()
         self._fixed_links: set[str] = set()
         self._fixed_folders: set[str] = set()
@@ -104,6 +110,13 @@ class Mounts:
     def disconnect(self, sockets: Iterable[Path]) -> None:
         """Hides those that the job would otherwise reach."""
         self._cut_off.update(self._existing(sockets))
+
+    def bar_sockets(self, spared: Iterable[Path]) -> None:
+        """Keeps the job from every socket in what it may only read, however and whenever that was made.
+
+        A read-only mount does not stop a call, so each folder but the `spared` gets a read-only overlay.
+        """
+        self._with_sockets = (*OF_THE_KERNEL, *self._existing(spared))
 
     def fix_links(self, links: Iterable[Path]) -> None:
         """The job finds them, and can't point them elsewhere for good."""
@@ -154,6 +167,7 @@ class Mounts:
         links = {link: self._access_to(link) for link in sorted(self._fixed_links)}
         fixed = [link for link in links if links[link] == Access.WRITE]
         steps: list[Step] = [("own_root", str(self._root), "") if self._root else ("stage", self._stage, "")]
+        steps += [("bar_sockets", "/", "\0".join(self._with_sockets))] if self._with_sockets else []
         steps += self._pins(access, fixed)
         steps += [("use_disk", str(self._disk), "")] if self._disk else []
         for path, own in access.items():
@@ -215,6 +229,7 @@ class Mounts:
         """Turns the calls that depend on the others into plain access."""
         access = self._access
         access[self._stage] = Access.HIDDEN
+        self._hide_other_paths()
         exempt = {path for path in self._exempt if self._access_to(path) == Access.WRITE}
         guarded = {
             path for path in self._guarded if path not in access and self._access_to(path) == Access.WRITE
@@ -243,6 +258,10 @@ class Mounts:
         for path, is_writable in sorted(self._mount_points.items()):
             if path not in access and (inherited := self._access_to(path)) in (Access.READ, Access.COPY):
                 self.allow(inherited if is_writable else Access.READ, [Path(path)])
+        if self._with_sockets and self._elsewhere == Access.FOREIGN:
+            for folder in sorted(self._with_mounts):
+                if self._access_to(folder) == Access.READ and self._needs_overlay(folder):
+                    self._freeze(folder, Access.READ)
         for path in sockets:
             if self._access_to(path) in (Access.COPY, Access.FOREIGN, Access.SCRATCH, *ON_OWN_DISK):
                 access[path] = Access.WRITE
@@ -251,6 +270,24 @@ class Mounts:
         self._in_reach = {path for path in sockets if self._access_to(path) in (Access.WRITE, Access.READ)}
         self._settle_stand_ins()
         self._drop_what_hides_nothing()
+
+    def _needs_overlay(self, folder: str) -> bool:
+        return not any(is_under(folder, each) for each in self._with_sockets)
+
+    def _hide_other_paths(self) -> None:
+        """What is kept from the job at one path is kept from it at each that has no rule of its own."""
+        table, access = MountTable(), self._access
+        hidden = {path: own for path, own in access.items() if own in (*CONCEALED, Access.FRESH)}
+        # A hidden disk or chroot may share the home or the system's folders with the rest of the machine.
+        in_use = (*_NEEDED_BY_ALL, *self._guarded, *self._temporary, *(access.keys() - hidden.keys()))
+        needed = {each for path in in_use for each in (path, *_parents(path))}
+        for path, own in hidden.items():
+            parts = (part for part in table.paths_of_parts(path) if part not in needed)
+            others = {*table.other_paths(path), *(part for part in parts if not is_under(part, path))}
+            for other in others.difference(access, _NEEDED_BY_ALL):
+                self.allow(own, [Path(other)])
+                if path in self._texts:
+                    self._texts[other] = self._texts[path]
 
     def _settle_stand_ins(self) -> None:
         swapped = {
@@ -314,7 +351,8 @@ class Mounts:
         if inherited == Access.OWN and (access == Access.SCRATCH or (access == Access.COPY and is_file)):
             return ["duplicate" if is_file else "make_like"]
         if access == inherited == Access.READ:
-            return ["seal"] if path in self._mount_points else []
+            # An overlay does not show what is mounted in it.
+            return ["read" if self._with_sockets else "seal"] if path in self._mount_points else []
         if access == inherited == Access.COPY:
             return ["copy"] if path in self._mount_points else []
         if access == inherited not in (Access.SCRATCH, *ON_OWN_DISK):

@@ -334,11 +334,11 @@ class Sandbox:
         return [*command, "--init-groups", "--inh-caps=-all"]
 
     def _mounts(
-        self, shared: Iterable[Path], scratch: Path, sockets: set[Path], *, has_own_root: bool
+        self, shared: Sequence[Path], scratch: Path, sockets: set[Path], *, has_own_root: bool
     ) -> Mounts:
         mounts = Mounts(private_folder(), mount_points(), scratch)
         if confined := self.confined:
-            confined.withhold_paths(mounts, sockets)
+            confined.withhold_paths(mounts, sockets, shared)
             sockets = confined.sockets(sockets)
         environment = self.environment()
         give_own_home(mounts, self.user)

@@ -39,7 +39,7 @@ _IN_HOME = (
 # The logins of clouds, clusters and their registries.
 _CLOUDS_IN_HOME = (
     *(".aws", ".azure", ".config/gcloud", ".gsutil", ".boto", ".s3cfg", ".oci", ".aliyun", ".bluemix"),
-    *(".kube", ".minikube/profiles", ".talos", ".docker/config.json", ".vault-token"),
+    *(".kube", ".minikube/profiles", ".talos", ".vault-token"),
     *(".terraform.d/credentials.tfrc.json", ".pulumi/credentials.json"),
 )
 _CLOUDS_IN_CONFIG_HOME = (
@@ -52,7 +52,9 @@ _CLUSTERS = (
 # These say where some of those are instead.
 _PLACING_VARIABLES = (
     *("GH_CONFIG_DIR", "GLAB_CONFIG_DIR", "GNUPGHOME", "HISTFILE", "AWS_SHARED_CREDENTIALS_FILE"),
-    *("AWS_CONFIG_FILE", "AZURE_CONFIG_DIR", "CLOUDSDK_CONFIG", "KUBECONFIG"),
+    *("AWS_CONFIG_FILE", "AZURE_CONFIG_DIR", "CLOUDSDK_CONFIG", "KUBECONFIG", "REGISTRY_AUTH_FILE"),
+    *("HELM_REGISTRY_CONFIG", "BOTO_CONFIG", "OCI_CLI_CONFIG_FILE", "TALOSCONFIG", "RCLONE_CONFIG"),
+    *("OS_CLIENT_CONFIG_FILE", "HCLOUD_CONFIG", "PGPASSFILE", "MYSQL_TEST_LOGIN_FILE"),
 )
 _IN_CONFIG_HOME = ("git", "gh", "glab-cli", "tea", SESSIONS_FOLDER)
 _LINKED = ("git/credentials", "gh/hosts.yml", "glab-cli/config.yml", "tea/config.yml")

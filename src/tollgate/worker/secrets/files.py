@@ -7,6 +7,7 @@ import os
 import re
 import shlex
 import shutil
+import stat
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 
@@ -17,6 +18,8 @@ _FILE_NAME = re.compile(r"""(?<=["'])[~/][^"']*|(?<![^\s=!<(])[~/][^\s"',;)|&`]*
 _WITH_DEFAULT = re.compile(r"\$\{(\w+):?[-=]((?:\$\{\w+\}|[^{}])*)\}")
 _OPTION = re.compile(r"^-\w(?=/)|^[^=]*=")
 _SYSTEM_FOLDERS = ("/usr/", "/bin/", "/dev/", "/proc/", "/sys/")
+# People keep files of their own in these.
+_WITHIN_THE_SYSTEM = ("/usr/local/etc/", "/dev/shm/")
 _SCRIPT_SUFFIXES = (".sh", ".py", ".pl", ".rb", ".js")
 _VARIABLE = re.compile(r"""(?:\$\{?|(?i:env(?:iron)?)(?:\.get)?[\[({.]["']?|printenv\s+)(\w+)""")
 _NO_SECRET = re.compile(r"HOME|PATH|PWD|USER|LOGNAME|SHELL|TERM|TZ|LANG\w*|LC_\w+|(?i:\w+_proxy)")
@@ -45,7 +48,18 @@ def files_named_in(text: str) -> set[Path]:
     """They may not exist yet. A helper script counts with the files that it names in turn."""
     in_scripts = (path for script in _scripts_run_by(text) for path in _names_in(script))
     named = {*_names_in(text), *(path for path in in_scripts if not is_public(path))}
-    return {path for path in named if not (str(path).startswith(_SYSTEM_FOLDERS) or _is_system_program(path))}
+    return {path for path in named if not (_is_the_systems(path) or _is_system_program(path))}
+
+
+def _is_the_systems(path: Path) -> bool:
+    """Jobs need the system's programs, libraries and devices, but not a key that is kept among them."""
+    if not str(path).startswith(_SYSTEM_FOLDERS) or str(path).startswith(_WITHIN_THE_SYSTEM):
+        return False
+    with contextlib.suppress(OSError):
+        mode = path.stat().st_mode
+        if path.is_relative_to("/usr") and stat.S_ISREG(mode) and not mode & 0o111:
+            return bool(mode & 0o004) and not _has_a_secrets_name(path)
+    return True
 
 
 def _is_system_program(path: Path) -> bool:
@@ -97,7 +111,7 @@ def is_public(path: Path) -> bool:
     """A program, or one of the system's settings, which jobs need too."""
     with contextlib.suppress(OSError):
         mode = path.stat().st_mode
-        return bool(mode & 0o111 or (path.is_relative_to("/etc") and mode & 0o004))
+        return bool(mode & 0o111 or (str(path).startswith(("/etc/", "/usr/local/etc/")) and mode & 0o004))
     return False
 
 

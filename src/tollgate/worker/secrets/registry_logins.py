@@ -13,7 +13,8 @@ from tollgate.worker.secrets.git_and_ssh import account_homes
 
 # These hold nothing else.
 _LOGINS_ALONE = (
-    *(".pgpass", ".my.cnf", ".mylogin.cnf"),
+    *(".pgpass", ".my.cnf", ".mylogin.cnf", ".docker/config.json"),
+    *(".continuum/anaconda-client/tokens", ".config/binstar", ".mamba/auth"),
     *(".pypirc", ".cargo/credentials", ".cargo/credentials.toml", ".gem/credentials"),
     *(".local/share/gem/credentials", ".local/share/uv/credentials", ".m2/settings-security.xml"),
     *(".ivy2/.credentials", ".sbt/.credentials", ".sbt/1.0/credentials.sbt", ".composer/auth.json"),
@@ -41,6 +42,7 @@ _NAMES_A_HEADERS_VALUE = re.compile(r"[cC]redentials[^{}\n]*\{[^{}]*\bvalue[ \t=
 # A part that the script works out. Groovy takes it literally between single quotes.
 _TEMPLATE = re.compile(r'"[^"]*(?<!\\)\$[\w{]')
 _LOGIN_IN_URL = re.compile(r"(https?://)[^/\s\"'<,|]+@")
+_CONDAS_TOKEN = re.compile(r"(https?://[^\s\"']+?)/t/[^/\s\"',]+")
 _VARIABLE = re.compile(r"\$\{[\w.:-]+\}|[\"']\$\w+[\"']")
 
 
@@ -50,6 +52,10 @@ def _replace(pattern: re.Pattern[str], by: str, text: str) -> str:
 
 def _urls(text: str) -> str:
     return _replace(_LOGIN_IN_URL, r"\1", text)
+
+
+def _condarc(text: str) -> str:
+    return _urls(_replace(_CONDAS_TOKEN, r"\1", text))
 
 
 def _properties(text: str) -> str:
@@ -83,7 +89,8 @@ def _script(text: str) -> str:
 
 
 _AMONG_SETTINGS: dict[Callable[[str], str], tuple[str, ...]] = {
-    _urls: (".pip/pip.conf", ".config/pip/pip.conf", ".config/go/env", ".condarc", ".gemrc"),
+    _urls: (".pip/pip.conf", ".config/pip/pip.conf", ".config/go/env", ".gemrc"),
+    _condarc: (".condarc", ".conda/.condarc", ".conda/condarc", ".config/conda/.condarc", ".mambarc"),
     _properties: (".npmrc", ".yarnrc", ".config/pnpm/rc", ".gradle/gradle.properties"),
     _toml: (
         *(".cargo/config", ".cargo/config.toml", ".config/uv/uv.toml", ".config/pdm/config.toml"),
@@ -93,7 +100,31 @@ _AMONG_SETTINGS: dict[Callable[[str], str], tuple[str, ...]] = {
     _xml: (".m2/settings.xml", ".nuget/NuGet/NuGet.Config", ".config/NuGet/nuget.config"),
     _script: (".gradle/init.gradle", ".gradle/init.gradle.kts", ".gradle/init.d"),
 }
-_MOVED_BY = {".cargo": "CARGO_HOME", ".gradle": "GRADLE_USER_HOME", ".config": "XDG_CONFIG_HOME"}
+# Each variable says where that file or folder of the home is instead.
+_MOVES = {
+    "XDG_CONFIG_HOME": ".config",
+    "XDG_DATA_HOME": ".local/share",
+    "XDG_CACHE_HOME": ".cache",
+    "BUNDLE_USER_CONFIG": ".bundle/config",
+    "BUNDLE_USER_HOME": ".bundle",
+    "CARGO_HOME": ".cargo",
+    "COMPOSER_HOME": ".composer",
+    "CONDARC": ".condarc",
+    "DOCKER_CONFIG": ".docker",
+    "GOENV": ".config/go/env",
+    "GRADLE_USER_HOME": ".gradle",
+    "HELM_CONFIG_HOME": ".config/helm",
+    "HELM_REPOSITORY_CONFIG": ".config/helm/repositories.yaml",
+    "HF_HOME": ".cache/huggingface",
+    "MAMBARC": ".mambarc",
+    "NPM_CONFIG_USERCONFIG": ".npmrc",
+    "npm_config_userconfig": ".npmrc",
+    "PDM_CONFIG_FILE": ".config/pdm/config.toml",
+    "PIP_CONFIG_FILE": ".pip/pip.conf",
+    "POETRY_CONFIG_DIR": ".config/pypoetry",
+    "TF_CLI_CONFIG_FILE": ".terraformrc",
+    "UV_CONFIG_FILE": ".config/uv/uv.toml",
+}
 
 
 def login_files() -> list[Path]:
@@ -117,8 +148,8 @@ def _files_at(place: Path) -> list[Path]:
 
 
 def _places_of(name: str) -> set[Path]:
-    top, _, rest = name.partition("/")
     places = {home / name for home in account_homes()}
-    if (moved := os.environ.get(_MOVED_BY.get(top, ""), "")).startswith("/"):
-        places.add(Path(moved, rest))
+    for variable, usual in _MOVES.items():
+        if f"{name}/".startswith(f"{usual}/") and (moved := os.environ.get(variable, "")).startswith("/"):
+            places.add(Path(moved + name.removeprefix(usual)))
     return places
