@@ -63,17 +63,18 @@ def lacks_parent(state: State, parent: Candidate, change: Change) -> bool:
     """Whether a change that it needs is missing from `parent`, so that it can only fail there."""
     if not change.needs:
         return False
-    needed = [state.changes.get(id) for id in change.needs]
-    missing = {each.id: each.place for each in needed if each and each.state == "queued"}
-    if len(missing) < len(needed):
-        return True
-    first = min(missing.values())
+    missing = set(change.needs)
+    last = max(missing)
     for ahead in state.lineage(parent, state.root.depth):
-        missing.pop(ahead.change or 0, None)
-        if not missing:
-            return False
-        if (held := state.changes.get(ahead.change or 0)) and held.place < first:
+        held = state.changes[ahead.change or 0]
+        if not state.is_queued(last) or held.place < state.changes[last].place:
             break
+        if held.id in missing or ahead is parent:
+            # It was merged only on top of all that it needs itself.
+            missing.difference_update((held.id,), held.needs)
+            if not missing:
+                return False
+            last = max(missing)
     return True
 
 

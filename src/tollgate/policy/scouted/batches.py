@@ -34,7 +34,7 @@ MOST_WANTING = 16_000
 # A scout is cancelled after so many runs.
 LONGEST_SCOUT = 1.35
 # Work is counted in units of reading one build.
-WORK_OF_A_SCOUT = 40
+WORK_OF_A_SCOUT, PARENTS_A_UNIT = 40, 50
 # Some of a build's shards. None stands for all.
 Shards = tuple[int, ...]
 
@@ -110,19 +110,22 @@ class ScoutBatches:
                 and (entry.masks > round.placed_batch_masks or not line.laid(entry))
             ):
                 break
-            shards = self._untested(round, entry, kind)
+            shards, for_parents = (
+                self._untested(round, entry, kind),
+                len(entry.change.needs) // PARENTS_A_UNIT,
+            )
             if shards is None:
                 del wanting[entry]
-                yield 1 + len(entry.scouts[kind]) // 2
+                yield 1 + len(entry.scouts[kind]) // 2 + for_parents
                 continue
             batch = batches.setdefault(shards, [])
             if batch and entry.column - batch[0].column >= _largest_batch(round, kind, batch[0]):
                 if not self._send(round, kind, batch, shards):
                     return
-                yield WORK_OF_A_SCOUT * 8
+                yield WORK_OF_A_SCOUT * 8 * (1 + for_parents)
                 batch.clear()
             batch.append(entry)
-            yield 2
+            yield 2 + for_parents
         # Whoever asks for a thin chain would rather save workers.
         run = round.job.run * (1 if tuning.own_builds else 1.5)
         for shards, batch in batches.items():
