@@ -244,3 +244,22 @@ async def test_only_approvals_that_overlap_wait_for_company(site, monkeypatch):
     await at_once(site, *(request(site.host.change(name)) for name in "FG"))
     with pytest.raises(TimeoutError):
         await asyncio.wait_for(site.current.service.approve(request(site.host.change("H"))), 1)
+
+
+async def test_a_commit_whose_pin_the_host_refuses_keeps_no_other_out(site):
+    leader = await site.elect()
+    commits = [site.host.change(name) for name in "ABCDEFG"]
+    refuses = f"[ $new != {'0' * 40} ] && git rev-list $new | grep -q {commits[2]} && exit 1"
+    site.host.hook("pre-receive", f"while read old new ref; do {refuses}; done; exit 0")
+    service, admission = leader.service, leader.leader._admission
+    await site.ask(lambda service: service.pause("freeze"))
+    asked = [service.approve(ApprovalRequest(commit=each, key=each)) for each in commits]
+    # They are held back until all are there, so that they share a push.
+    line, join, held = admission._to_admit, admission._to_admit.join, []
+    line.join = held.extend
+    answers = asyncio.gather(*asked, return_exceptions=True)
+    await until(lambda: len(held) == len(commits))
+    line.join = join
+    join(held)
+    refused = [isinstance(each, Unavailable) for each in await answers]
+    assert refused == [each == commits[2] for each in commits]

@@ -18,7 +18,7 @@ LISTED = {
     ("core/classes/held_since.py", "tests/cluster/test_classes.py"): [
         ("a held request brings no withdrawn commit back", "return ended_later and", "return False and"),
     ],
-    ("core/state.py", LEADER): [("a snapshot's members count", "indexes.count_member(change, 1)", "pass")],
+    ("core/state.py", LEADER): [("a snapshot's members count", "indexes.add_queued(change)", "pass")],
     ("audit/caps.py", "tests/audit/test_checks.py"): [("a cap is audited", "len(queued) < cap", "True")],
 }
 

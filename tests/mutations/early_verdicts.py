@@ -59,7 +59,7 @@ LISTED = {
         ("three failures are late", " or lacking_late(proof) else", " else")
     ],
     ("core/appeals/rebuilds.py", PENDING): [
-        ("a pending verdict lapses", "if lapses_at(self._state, each) <= now]", "if False]"),
+        ("a pending verdict lapses", "if at <= now]", "if False]"),
         (
             "no last round ends a proof",
             "(self._deadlines)[1]) in self._pending:",

@@ -7,6 +7,7 @@ from itertools import filterfalse
 import msgspec
 
 from tollgate.core import records as r
+from tollgate.core import rising_ids
 from tollgate.core.appeals import apply_appeals, apply_restores
 from tollgate.core.health import apply_health
 from tollgate.core.landing import debts, endings, urgency
@@ -243,8 +244,7 @@ def _approve(state: State, record: r.Approved) -> None:
     state.queue.insert(state.position(change), change.id)
     state.trend.add_approval(at, _queue_length(state))
     state.keys[change.key] = change.id
-    state.indexes.open_work.add(change)
-    state.indexes.count_member(change, 1)
+    state.indexes.add_queued(change)
     state.next_change = max(state.next_change, change.id + 1)
     _cover(state, change)
     note_needs(state, change)
@@ -292,8 +292,7 @@ def _cover(state: State, change: Change) -> None:
 def _uncover(state: State, change: Change) -> None:
     """Takes it off the holders of its commits. No earlier approval brings back one that has merged."""
     for commit in change.covers:
-        if change.id in (holders := state.holders.get(commit, [])):
-            holders.remove(change.id)
+        rising_ids.discard(holders := state.holders.get(commit, []), change.id)
         if not holders or change.state == "merged":
             state.holders.pop(commit, None)
 
@@ -436,8 +435,7 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     del state.queue[state.position(change)]
     endings.mark_ended(state, change, ending, at)
     state.indexes.add_ended(change)
-    state.indexes.open_work.remove(change)
-    state.indexes.count_member(change, -1)
+    state.indexes.remove_queued(change)
     if ending == "withdrawn":
         left = state.passes_left_by(_on_sound_prefixes(state, change))
         change.owed = max(left, *change.owed_by_tree.values(), NOTHING_OWED, key=lambda each: each.passes)

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Hashable
 from typing import TypeVar
 
+from tollgate.core import rising_ids
 from tollgate.core.appeals.model import Appeal
 from tollgate.core.appeals.work import OpenWork
 from tollgate.core.model import Build, Candidate, Change
@@ -27,7 +28,8 @@ class Indexes:
         self.excused: list[Build] = []
         # It caches the root's builds that test main, with what the root's list of builds was like then.
         self.tests_of_main: tuple[tuple[int, ...], list[Build]] = ((), [])
-        # Each commit maps to its changes that have ended.
+        # Each commit maps to its changes that are queued, and to those that have ended.
+        self.queued: dict[str, set[int]] = {}
         self.ended: dict[str, set[int]] = {}
         # It caches by candidate what earlier walks towards the root have found. See `State.runs`.
         self.rows: dict[int, tuple[int, Candidate]] = {}
@@ -48,9 +50,18 @@ class Indexes:
         # So many changes of each class are queued.
         self.in_class = Counter[str]()
 
-    def count_member(self, change: Change, step: int) -> None:
+    def add_queued(self, change: Change) -> None:
+        self.queued.setdefault(change.commit, set()).add(change.id)
+        self.open_work.add(change)
         if change.member:
-            self.in_class[change.member.name] += step
+            self.in_class[change.member.name] += 1
+
+    def remove_queued(self, change: Change) -> None:
+        if others := self.queued.pop(change.commit) - {change.id}:
+            self.queued[change.commit] = others
+        self.open_work.remove(change)
+        if change.member:
+            self.in_class[change.member.name] -= 1
 
     def add_appeal(self, change: Change, appeal: Appeal) -> None:
         self.open_work.add(change)
@@ -69,7 +80,7 @@ class Indexes:
     def remove_appeal(self, change: Change) -> None:
         self.open_work.remove(change)
         for commit in change.covers:
-            self.appealed_holders[commit].remove(change.id)
+            rising_ids.discard(self.appealed_holders[commit], change.id)
             if not self.appealed_holders[commit]:
                 del self.appealed_holders[commit]
         self.won_appeals.discard(change.id)

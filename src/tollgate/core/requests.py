@@ -285,10 +285,10 @@ def needs_of(state: State, approval: Approval) -> tuple[int, ...]:
     changes, needs = state.changes, set(approval.needs)
     if approval.after is not None and approval.after in changes:
         needs.add(approval.after)
-    held = {commit: state.holders.get(commit, ()) for commit in approval.covers}
-    # In a deep stack each change holds nearly every commit, and the queue is the shorter way.
-    ids = state.queue if sum(map(len, held.values())) > len(state.queue) else chain(*held.values())
-    needs.update(id for id in ids if id in held.get(changes[id].commit, ()))
+    for commit in approval.covers:
+        needs.update(
+            id for id in state.indexes.queued.get(commit, ()) if state.may_bring(changes[id], commit)
+        )
     return tuple(sorted(id for id in needs if id not in changes or changes[id].state != "merged"))
 
 

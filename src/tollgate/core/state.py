@@ -10,6 +10,7 @@ from typing import Any
 from msgspec import Struct, field
 
 from tollgate.base.jobs_file import JobSet
+from tollgate.core import rising_ids
 from tollgate.core.appeals.model import Appeal, is_returnable
 from tollgate.core.health.hangs import RecentPasses
 from tollgate.core.health.model import MainTrouble, Outage
@@ -235,8 +236,7 @@ class State(Struct, kw_only=True, dict=True):
             if change.state != "queued":
                 indexes.add_ended(change)
             else:
-                indexes.open_work.add(change)
-                indexes.count_member(change, 1)
+                indexes.add_queued(change)
         indexes.unbuilt.update(self.attempts.keys() - indexes.trees)
         for id, appeal in self.appeals.items():
             indexes.add_appeal(self.changes[id], appeal)
@@ -289,7 +289,7 @@ class State(Struct, kw_only=True, dict=True):
         return id in self.changes and self.changes[id].state == "queued"
 
     def may_bring(self, change: Change, commit: str) -> bool:
-        return change.id in self.holders.get(commit, ())
+        return rising_ids.has(self.holders.get(commit, ()), change.id)
 
     def change_of(self, commit: str) -> Change | None:
         """The queued change of exactly this commit."""

@@ -35,7 +35,8 @@ Socket = web.WebSocketResponse | aiohttp.ClientWebSocketResponse
 BEATS_PER_LEASE = 10
 SILENT_BEATS = 4
 MAX_BATCH_BYTES = 64 * 2**20
-MAX_BATCH_MESSAGES = 1000
+# A sender ends a batch at either of these. Each order repeats the quarantine list, so 1,000 may be too large.
+MAX_BATCH_MESSAGES, FULL_BATCH_BYTES = 1000, 2**20
 MAX_OUTBOX_MESSAGES = 200_000
 CLOSE_SECONDS = 0.2
 PATIENCE_TURNS = 30
@@ -165,8 +166,12 @@ class Connection:
         with contextlib.suppress(aiohttp.ClientError, OSError):
             while True:
                 await self._due.wait()
-                batch = self._outbox[:MAX_BATCH_MESSAGES]
-                del self._outbox[:MAX_BATCH_MESSAGES]
+                batch, room = list[msgspec.Raw](), FULL_BATCH_BYTES
+                for message in self._outbox[:MAX_BATCH_MESSAGES]:
+                    batch.append(msgspec.Raw(encoded := msgspec.msgpack.encode(message)))
+                    if (room := room - len(encoded)) <= 0:
+                        break
+                del self._outbox[: len(batch)]
                 if not self._outbox:
                     self._due.clear()
                 # An empty batch is the heartbeat.

@@ -31,6 +31,7 @@ from tollgate.forge.interface import VettedApproval
 from tollgate.git.mirror.fetcher import SECONDS_A_COMMIT, Problems
 from tollgate.git.mirror.inspection import CommitSpan, Inspected
 from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.origin.push import PushRefused
 from tollgate.git.origin.replicas import fetch_just_pushed
 from tollgate.runtime.tasks import Background, both, race
 from tollgate.runtime.turns import thin_out
@@ -77,6 +78,8 @@ class Admission:
         self._next_id = 0
         # The last batch took this long until its pins were ready.
         self._inspection_seconds = 0.0
+        # After the host has refused a push, the next pins only so many new commits.
+        self._pins_a_push = MOST_QUEUED
 
     @property
     def index(self) -> int:
@@ -268,7 +271,7 @@ class Admission:
 
     async def _keep_admitting(self) -> None:
         while True:
-            batch = await self._to_admit.take()
+            batch, self._pins_a_push = await self._to_admit.take(), MOST_QUEUED
             while batch := _pending(batch):
                 try:
                     await self._mirror.pace.until_free(sooner=SPARE_SECONDS + 2 * self._inspection_seconds)
@@ -322,7 +325,7 @@ class Admission:
                 self._surveys[applicant.request.commit] = [applicant]
                 self._aside.start(self._survey(applicant, result.base))
             elif not applicant.answer.done():
-                if covered >= BATCH_COMMITS or len(accepted) >= room:
+                if covered >= BATCH_COMMITS or len(accepted) >= min(room, self._pins_a_push):
                     break
                 if full := self.places.take_place(applicant, result.covers, members):
                     applicant.refuse(full)
@@ -332,7 +335,17 @@ class Admission:
                 commits.update(result.covers)
                 accepted.append((applicant, self._approval(applicant, result)))
         self._inspection_seconds = time.monotonic() - began
-        await self._pin_and_record(accepted, list(repeats.values()), queued)
+        try:
+            await self._pin_and_record(accepted, list(repeats.values()), queued)
+        except PushRefused as refusal:
+            # The host may object to just one commit, so only one that was pushed alone is refused.
+            self._pins_a_push = max(1, len(accepted) // 2)
+            if len(accepted) == 1:
+                accepted[0][0].refuse(refusal)
+            elif not accepted:
+                raise
+        else:
+            self._pins_a_push = min(2 * self._pins_a_push, MOST_QUEUED)
 
     async def _answer_from_record(self, batch: list[Applicant]) -> None:
         earlier = await self._archive.by_keys([each.request.key for each in batch])

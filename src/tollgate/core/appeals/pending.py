@@ -21,9 +21,13 @@ def count_pending(state: State) -> int:
     )
 
 
+def overdue_seconds(state: State) -> float:
+    """So long after a pending verdict, its proof ceases to wait for spare workers."""
+    return OVERDUE_RUNS * state.usual_run_seconds
+
+
 def overdue_at(state: State, id: int) -> float:
-    """When the proof of that pending verdict ceases to wait for spare workers."""
-    return (state.changes[id].ended_at or 0) + OVERDUE_RUNS * state.usual_run_seconds
+    return (state.changes[id].ended_at or 0) + overdue_seconds(state)
 
 
 def lapses_at(state: State, id: int) -> float:

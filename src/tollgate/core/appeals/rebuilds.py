@@ -6,13 +6,15 @@ A new leader carries on from `State.appeals`.
 
 import heapq
 import math
-from itertools import filterfalse, islice
+import operator
+from functools import partial
+from itertools import chain, filterfalse, islice
 
 from tollgate.base.config import Config
 from tollgate.base.wording import LIST_LOST
 from tollgate.core import records as r
 from tollgate.core.appeals.model import Appeal, is_returnable
-from tollgate.core.appeals.pending import lapses_at, overdue_at, overdue_verdicts
+from tollgate.core.appeals.pending import lapses_at, overdue_seconds, overdue_verdicts
 from tollgate.core.appeals.proofs import OUT_OF_TIME, PendingProof
 from tollgate.core.appeals.returns import without_return
 from tollgate.core.effects import Assemble
@@ -54,6 +56,9 @@ class Rebuilds:
                 self._live.setdefault(build.subject or build.change or 0, []).append(build)
         # Each change whose verdict is pending maps to when its proof may next want a build, oldest first.
         self._pending: dict[int, float] = {}
+        # The same changes map to when they failed, and to when they lapse. Each step goes through them all.
+        self._failed_at: dict[int, float] = {}
+        self._lapses_at: dict[int, float] = {}
         # As of this step, the proofs of these do not wait for spare workers.
         self._overdue: list[int] = []
         # One heap has each appeal's next round with its change, and the other when its time is up.
@@ -81,8 +86,9 @@ class Rebuilds:
                 heapq.heappush(self._deadlines, (now + self._state.thresholds.appeal_grace_seconds, id))
             else:
                 self.give_up(id, "")
-        for id in [each for each in self._pending if lapses_at(self._state, each) <= now]:
-            self.give_up(id, OUT_OF_TIME)
+        if min(self._lapses_at.values(), default=math.inf) <= now:
+            for id in [each for each, at in self._lapses_at.items() if at <= now]:
+                self.give_up(id, OUT_OF_TIME)
         while self._outdated:
             self.give_up(self._outdated.pop(), LIST_LOST)
         while self._rounds and self._rounds[0][0] <= now:
@@ -124,14 +130,14 @@ class Rebuilds:
                 heapq.heappop(heap)
         rested_at = self._rest_until if self._rest_until > self._ledger.now else math.inf
         drop_at = self._ledger.now + 1 if self._outdated else math.inf
-        next_overdue = (overdue_at(self._state, id) for id in self._pending)
-        proofs = (at for at in (*next_overdue, *self._pending.values()) if at > self._ledger.now)
+        overdue = map(partial(operator.add, overdue_seconds(self._state)), self._failed_at.values())
+        proofs = filter(partial(operator.lt, self._ledger.now), chain(overdue, self._pending.values()))
         moment = min(
             [
                 crowded_at,
                 rested_at,
                 drop_at,
-                *(lapses_at(self._state, id) for id in self._pending),
+                *self._lapses_at.values(),
                 *proofs,
                 *(heap[0][0] for heap in heaps if heap),
             ]
@@ -179,7 +185,8 @@ class Rebuilds:
                 ledger.cancel(build, "its result could no longer confirm or overturn the verdict")
         self._trying.pop(id, None)
         if not is_pending:
-            self._pending.pop(id, None)
+            for table in (self._pending, self._failed_at, self._lapses_at):
+                table.pop(id, None)
         if not appeal:
             self._opening.pop(id, None)
             self._scheduled.pop(id, None)
@@ -189,6 +196,7 @@ class Rebuilds:
                 ledger.write(without_return(state, id, ledger.now))
         elif is_pending:
             self._pending[id] = -math.inf
+            self._failed_at[id], self._lapses_at[id] = state.changes[id].ended_at or 0, lapses_at(state, id)
             if ending := PendingProof(state, state.changes[id], appeal).ending(ledger.now):
                 ledger.write(ending)
         elif appeal.opening:
@@ -232,7 +240,9 @@ class Rebuilds:
         is_resting = self._ledger.now < self._rest_until
         # People wait for a pending verdict, so its proof rests only while the queue may want its workers.
         for id, due in () if is_resting and self._state.queue else self._pending.items():
-            if room > 0 and due <= self._ledger.now and (width := self._width(id)) <= room:
+            if room <= 0:
+                break
+            if due <= self._ledger.now and (width := self._width(id)) <= room:
                 room -= width * self._start_for_verdict(id, room // width)
         for waiting in () if is_resting else (self._trying, self._opening):
             too_wide = []

@@ -70,10 +70,11 @@ def _filed_under(approval: Approval) -> Iterator[Hashable]:
         yield from ((author, is_named, path) for path in paths)
 
 
-def _sought_under(approval: Approval) -> Iterator[Hashable]:
+def _sought_under(approval: Change, changes: Mapping[int, Change]) -> Iterator[Hashable]:
     yield from _names(approval)
     yield from approval.covers
-    paths = (_SOME_FILE,) if len(approval.paths) >= MOST_PATHS else (_MANY_FILES, *approval.paths)
+    is_sample = len(approval.paths) >= MOST_PATHS
+    paths = (_SOME_FILE,) if is_sample else (_MANY_FILES, *_own_paths(approval, changes))
     for is_named in (False,) if _is_named(approval) else (False, True):
         yield from ((_author(approval), is_named, path) for path in paths)
 
@@ -96,9 +97,10 @@ class OpenWork:
             if (found := self._changes.get(key, {})).pop(change.id, None) and not found:
                 del self._changes[key]
 
-    def akin_to(self, newer: Change) -> list[Change]:
+    def akin_to(self, newer: Change, changes: Mapping[int, Change]) -> list[Change]:
         """Those that it might replace, latest first. One that can't return is never looked at again."""
-        found = {id: each for key in _sought_under(newer) for id, each in self._changes.get(key, {}).items()}
+        keys = _sought_under(newer, changes)
+        found = {id: each for key in keys for id, each in self._changes.get(key, {}).items()}
         for barred in [each for each in found.values() if each.no_return]:
             self.remove(found.pop(barred.id))
         return [found[id] for id in sorted(found, reverse=True) if id != newer.id]

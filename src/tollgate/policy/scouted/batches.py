@@ -245,13 +245,14 @@ class ScoutBatches:
             ((chance, column, member) for member in members for column, chance in member.relatives.items()),
             key=lambda each: -each[0],
         )
+        lacks_parent = cache(self._line.lacks_parent)
         ahead = (
             each
             for chance, column, member in likeliest
             if chance > round.tuning.close_relative
             or met[member, column] < (2 if round.job.names_no_tests else 1)
             if column > after and (each := self._line.columns.get(column)) and each.queued and not each.out
-            if each.chance < round.tuning.cancel_below and not self._line.lacks_parent(each)
+            if each.chance < round.tuning.cancel_below and not lacks_parent(each)
             # A conflict would cost the whole scout.
             if member.conflicts is False or set(member.change.paths).isdisjoint(each.change.paths)
         )
