@@ -19,7 +19,7 @@ The outcomes below were reasoned, except where a test is named.
 A trial is the landing's own commit, pushed with two refs whose names clash. The host runs its hooks, and the push then fails as a whole. `tollgate check` already used this.
 All three answers come from the same kind of push. That matters, since a trial does not meet every refusal: with a stale `main.lock`, X's real push is refused and B's trial passes. X's trial then passes too, so nothing follows. That replaced a search for the words "cannot lock ref".
 
-A host that refuses each push at random could still fail a good change. That takes at least six refusals of it and no acceptance, with three other pushes accepted at the right moments. Its chance was not measured.
+A host that refuses each push at random could still fail a good change. Since 0.8.0, [the last trial has four turns](bugs/k-random-refusals-fail-a-good-change.md) for that.
 
 ## How B gets built
 
@@ -50,5 +50,9 @@ A wrong guess: a carried change was to be given up as soon as none of its builds
 
 A refused change holds the queue for one run, as a late failure does, and for about a dozen pushes. On one busy machine with a job that takes no time, an independent tester's case went from never ending to 24 s in all.
 At 6 pushes a minute those pushes would take two to three minutes. While a change is set aside, a trial of up to seven pushes is repeated every 15 s, or every eight turns of the pace.
+
+## A refusal that no trial meets
+
+A `reference-transaction` hook runs only once the refs are locked, which a trial never gets to. So only real pushes meet it, and B's real push can't be taken back. The best evidence left is the fifth row above: X is refused, and B is taken a second later. A freeze that ends in that second fails a good change, and each retry of B is another such second. That would trade a pause which names its remedy for a wrong verdict, so it was not built.
 
 With `[ci]`, a host that refuses a change's build branch still pauses the gate. No pass exists then, so there is nothing to try on main.

@@ -29,7 +29,7 @@ What is left has no fix. A good change whose test fails by chance can give any f
 
 ## It came back in 0.7.0
 
-**Found by** the case of this bug, when it was run again on 0.7.0.
+**Found by** reading [the decision](../three-hangs.md). This bug's own case failed too, but for another reason: it counts its hangs in a folder that each sealed job has to itself, so every run hangs. A copy that shares the folder, in a pool of one build, fails on 0.7.0 and holds now.
 
 **How it showed.** In a pool of under three builds, a test of main that hung in four runs in a row got a good change a confirmed failure.
 

@@ -275,6 +275,7 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [new-pins-go-one-by-one](new-pins-go-one-by-one.md): After a few refused pushes, missing pins went one to a push (0.6.0)
 - [new-put-back-abandoned](new-put-back-abandoned.md): A new leader abandons a put-back of direct pushes (0.6.0)
 - [new-put-back-never-smaller](new-put-back-never-smaller.md): The push that puts lost merges back timed out for ever (0.6.0)
+- [k-random-refusals-fail-a-good-change](k-random-refusals-fail-a-good-change.md): A host that refused pushes at random could fail a good change
 
 ## Pull requests
 

@@ -101,6 +101,17 @@ async def test_a_freeze_that_ends_just_as_the_next_change_is_tried_fails_nobody(
     await site.check()
 
 
+async def test_a_host_that_refuses_by_chance_fails_nobody_though_one_turn_looks_like_a_rule(site):
+    await site.elect()
+    asked = site.folder / "asked"
+    asked.touch()
+    is_b_alone = f"git cat-file -e $new:src/B.txt && ! {HAS_A_KEY}"
+    refuse(site, f"{{ {is_b_alone} && echo >>{asked}; [ $(wc -l <{asked}) -lt 2 ]; }} && {HAS_A_KEY}")
+    await approve(site, "key", "B")
+    assert [(await site.verdict(id)).state for id in (1, 2)] == ["merged", "merged"]
+    await site.check()
+
+
 @pytest.mark.parametrize("point", ["before push main", "after push main"])
 @pytest.mark.parametrize("trouble", ["the reply is lost", "the leader dies"])
 async def test_its_push_counts_whole_or_is_made_again(site, point, trouble):

@@ -26,7 +26,12 @@ LISTED = {
         ("a late pass calls a failure off", "if rules.has_late_pass(self._state, landing):", "if False:"),
     ],
     ("coordinator/landing/host_trials.py", "tests/coordinator/test_refused_changes.py"): [
-        ("a refusal outlasts the other change's trial", "    if await refuses_each():\n", "    if True:\n"),
+        (
+            "a refusal outlasts the other change's trial",
+            "        if not await refuses_each():",
+            "        if False:",
+        ),
+        ("chance must hold for several turns", "TURNS_TO_FAIL = 4", "TURNS_TO_FAIL = 1"),
     ],
     ("core/landing/refusals.py", "tests/stories/test_refusals.py"): [
         ("proofs go on behind a refused change", "if awaited != state.awaited_instead:", "if False:"),

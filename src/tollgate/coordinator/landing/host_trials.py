@@ -20,6 +20,9 @@ from tollgate.runtime.idleness import rest, stretched
 LOOK_SECONDS = 0.5
 # Before a trial that decided nothing is repeated. It also uses up turns of `pushes_per_minute`.
 REST_SECONDS, REST_TURNS = 15.0, 8
+# Before a change fails, the host takes the later one so often, each time between two refusals. With one turn,
+# a host that refuses pushes at random failed up to 3.5% of good changes. See journal/refused-changes.md.
+TURNS_TO_FAIL = 4
 # Far longer than a trial needs its ref.
 LEFTOVER_SECONDS = 60.0
 
@@ -65,13 +68,15 @@ async def _try(
 
     if not await refuses_each():
         return
-    if not trial.control:
-        await host.check_key()
-    elif refusal := await refusal_of(steps[trial.control]):
-        engine.submit(Gate.host_tried, trial, refusal=with_remedy(refusal))
-        return
-    if await refuses_each():
-        engine.submit(Gate.host_tried, trial)
+    for _ in range(TURNS_TO_FAIL if trial.control else 1):
+        if not trial.control:
+            await host.check_key()
+        elif refusal := await refusal_of(steps[trial.control]):
+            engine.submit(Gate.host_tried, trial, refusal=with_remedy(refusal))
+            return
+        if not await refuses_each():
+            return
+    engine.submit(Gate.host_tried, trial)
 
 
 async def drop_leftovers(engine: Engine, host: HostCheck) -> NoReturn:

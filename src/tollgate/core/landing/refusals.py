@@ -3,7 +3,7 @@
     1. The push of X is refused.
     2. In a trial, the host refuses X, takes a commit with no change in it, and refuses X again.
     3. X is set aside: its candidate counts as broken, so the policy builds the rest without it.
-    4. B passes on main. In a trial, the host refuses X, takes B, and refuses X again.
+    4. B passes on main. In a trial, the host refuses X, takes B, and refuses X again, several times over.
     5. One push lands B and fails X. Nothing counts unless the host takes it.
 
 A trial is a push that the host checks and that can't succeed. Only step 3 is stored, and it decides nothing:
