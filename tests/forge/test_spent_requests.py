@@ -397,9 +397,9 @@ def test_a_retry_takes_no_child_along_that_was_cancelled_since(team, ending):
     # While the parent's verdict may be overturned, the cancel is put on record, and the retry sees it.
     until(lambda: ending == "withdrawn" or team.api.change(second)["called_off"])
     team.gate.hold()
-    team.gate.cli("retry", first)
-    expected = ["failed"] if ending == "failed" else ["failed", "withdrawn"]
-    until(lambda: [each["state"] for each in top.changes()] == expected)
+    told = team.gate.cli("retry", first, status=int(ending == "withdrawn")).stderr
+    assert ("cancelled it" in told) == (ending == "withdrawn")
+    assert [each["state"] for each in top.changes()] == ["failed"]
 
 
 def test_an_admins_approval_and_a_pull_requests_are_not_confused_in_silence(team):
