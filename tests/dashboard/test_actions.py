@@ -98,6 +98,25 @@ def test_each_person_is_offered_what_they_may_do(gate, page, tmp_path):
     assert api.status()["pauses"] == []
 
 
+def test_a_sign_in_begins_again_if_the_provider_grants_no_offline_access(gate, page, tmp_path):
+    begun = []
+    page.on(
+        "request", lambda each: each.post_data and each.url.endswith("/v1/sign-in") and begun.append(each)
+    )
+    refusal = {"error": "no offline tokens", "provider_error": "not_allowed"}
+    page.route("**/v1/sessions", lambda route: route.fulfill(status=401, json=refusal), times=1)
+    with running_provider(tmp_path) as provider:
+        url = provider.serve(gate, "--workers", 1).urls[0]
+        page.goto(f"{url}/#/history")
+        press(page, "Continue with single sign-on")
+        with page.expect_response("**/v1/sessions"):
+            press(page, "ada")
+        press(page, "ada")
+        expect(page.locator("#me")).to_have_text("ada@example.com")
+    assert [each.post_data_json.get("offline", True) for each in begun] == [True, False]
+    assert page.url == f"{url}/#/history"
+
+
 def test_gitea_is_a_provider_whose_teams_are_groups(gate, page):
     with running_gitea(shutil.which("gitea") or pytest.skip("gitea is not on PATH")) as gitea:
         url = gate.up("--workers", 1).urls[0]

@@ -14,14 +14,15 @@ LISTED = {
         ("an ID token is for this client", '"verify_aud": True', '"verify_aud": False'),
         ("an ID token was given to this client", '.get("azp", client) != client', " is None"),
         ("a code belongs to one sign-in", 'claims.get("nonce") != _challenge(verifier)', "False"),
-        ("userinfo is of the same person", 'more.get("sub") != claims["sub"]', "False"),
+        ("userinfo is of the same person", 'more.get("sub") != subject', "False"),
     ],
     ("coordinator/signin/provider.py", RENEWALS): [
         ("a refresh is of the same person", 'claims["sub"] != subject', "False"),
     ],
     ("coordinator/signin/sessions.py", RENEWALS): [
-        ("a write asks the provider", "if anew or not sign_in.is_fresh", "if not sign_in.is_fresh"),
-        ("a read asks the provider in time", "if anew or not sign_in.is_fresh", "if anew"),
+        ("a write asks the provider", "(anew or not sign_in.is_fresh)", "not sign_in.is_fresh"),
+        ("a read asks the provider in time", "(anew or not sign_in.is_fresh)", "anew"),
+        ("the last answer stands only for a while", "if not sign_in.stands:", "if False:"),
         ("one coordinator at a time refreshes", "if is_free and (", "if ("),
     ],
     ("coordinator/signin/people.py", TOKENS): [

@@ -97,6 +97,24 @@ def test_someone_whom_the_provider_removes_is_refused_at_once_at_any_coordinator
     assert [each["reason"] for each in api.status()["pauses"]] == api.urls
 
 
+def test_a_restore_ends_every_sign_in(gate, tmp_path):
+    with running_provider(tmp_path) as provider:
+        api = provider.serve(gate, "--workers", 1)
+        ada = Api(api.urls, json.loads(log_in("ada", api.urls[0], tmp_path))["token"])
+        config = ("--config", gate.folder / "tollgate.toml")
+        tollgate("store", "backup", tmp_path / "backup", *config)
+        gate.cli("down")
+        gate.cli("up")
+        assert ada.get("/v1/me")["right"] == "admin"
+        gate.cli("down")
+        tollgate("store", "restore", tmp_path / "backup", "--replace", "--take-over", *config)
+        gate.cli("up")
+        status, answer = ada.ask("GET", "/v1/me")
+        assert status == 401 and "a restore" in answer["error"]
+        until(lambda: api.status()["pauses"])
+        assert Api(api.urls, json.loads(log_in("ada", api.urls[0], tmp_path))["token"]).get("/v1/me")
+
+
 def test_while_the_store_is_silent_a_session_learns_only_that(gate, tmp_path):
     with running_provider(tmp_path) as provider:
         api = provider.serve(gate, "--workers", 1, "--store", "etcd")

@@ -1,16 +1,33 @@
 """The provider is asked again about a person who has signed in."""
 
 import asyncio
+import json
 import time
+from types import SimpleNamespace
 
 import pytest
 
 from tests.signin.test_tokens import coordinator, id_token, identify, idp, sign_in  # noqa: F401
+from tollgate.base.errors import Unavailable
 from tollgate.coordinator.http.routes import READ
+from tollgate.coordinator.signin import people as people_module
 from tollgate.coordinator.signin import sessions
 from tollgate.runtime.tokens import Forbidden, Unauthorized
 
 # ruff: noqa: F811
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    """The gate's time of day, which a test may put `ahead`."""
+    clock = SimpleNamespace(ahead=0, time=lambda: time.time() + clock.ahead, monotonic=time.monotonic)
+    for module in (sessions, people_module):
+        monkeypatch.setattr(module, "time", clock)
+    return clock
+
+
+def error(code, description=""):
+    return json.dumps({"error": code, "error_description": description})
 
 
 @pytest.fixture
@@ -70,6 +87,107 @@ async def test_a_silent_provider_locks_out_no_admin_and_its_late_answer_is_kept(
     idp.may_answer.set()
     await identify(people, token, "admin", anew=True)
     assert idp.refresh_token.endswith("++")
+
+
+@pytest.mark.parametrize(
+    "answer",
+    [
+        *((status, error("invalid_grant")) for status in (200, 401, 403, 500)),
+        *((status, "<html>") for status in (200, 302, 400, 403, 404)),
+        (200, "{}"),
+    ],
+    ids=str,
+)
+async def test_any_answer_but_a_yes_or_an_outage_ends_the_sign_in(idp, token, answer):
+    idp.faults["/token"] = answer
+    with pytest.raises(Unauthorized, match="provider has ended"):
+        await identify(coordinator(idp), token, "admin", anew=True)
+
+
+async def test_an_answer_with_null_fields_is_read(idp, token):
+    grant = {"access_token": "a", "id_token": id_token(idp), "refresh_token": None}
+    idp.faults["/token"] = 200, json.dumps(grant)
+    assert (await identify(coordinator(idp), token, *READ, anew=True)).right == "approver"
+
+
+THROTTLES = [(429, ""), (400, error("invalid_grant", "AADSTS50196: a loop"))]
+
+
+@pytest.mark.parametrize("answer", [(502, "<html>"), (400, error("server_error")), *THROTTLES], ids=str)
+async def test_in_an_outage_the_last_answer_stands_for_a_while_and_the_session_is_kept(
+    idp, token, clock, answer
+):
+    people, idp.faults["/token"] = coordinator(idp), answer
+    for clock.ahead in (0, sessions.STANDS_SECONDS / 2):
+        await identify(people, token, "admin", anew=True)
+    clock.ahead = sessions.STANDS_SECONDS
+    for each in (people, coordinator(idp)):
+        for anew in (False, True):
+            with pytest.raises(Unavailable, match="one of the gate's tokens"):
+                await identify(each, token, *READ, anew=anew)
+    idp.faults.clear()
+    clock.ahead += sessions.REST_SECONDS
+    await identify(people, token, "admin")
+
+
+@pytest.mark.parametrize("answer", THROTTLES, ids=str)
+async def test_a_provider_that_has_had_too_many_requests_gets_a_rest(idp, token, answer):
+    people, idp.faults["/token"], idp.asked = coordinator(idp), answer, []
+    for _ in range(5):
+        await identify(people, token, "admin", anew=True)
+    assert idp.asked.count("/token") == 1
+
+
+async def test_a_write_waits_out_the_turn_of_a_dead_coordinator_and_then_asks(idp, token, monkeypatch):
+    dead = coordinator(idp)
+    await dead._renewals._take_turn(await dead.facts_in(token))
+    monkeypatch.setattr(sessions, "WAIT_SECONDS", 1)
+    monkeypatch.setattr(sessions, "TURN_SECONDS", 2)
+    idp.refresh_token = "another"
+    with pytest.raises((Unauthorized, Unavailable)):
+        await identify(coordinator(idp), token, "admin", anew=True)
+
+
+@pytest.mark.parametrize("userinfo", [(401, ""), (503, ""), (200, '{"sub": "7"}')], ids=str)
+async def test_an_id_token_that_no_longer_names_groups_means_none(idp, userinfo):
+    idp.refresh_token, idp.userinfo = "a refresh token", {"sub": "7"}
+    token = (await sign_in(idp, coordinator(idp))).token
+    idp.granted, idp.faults["/userinfo"] = id_token(idp, groups=None), userinfo
+    with pytest.raises((Forbidden, Unauthorized)):
+        await identify(coordinator(idp), token, *READ, anew=True)
+
+
+@pytest.mark.parametrize("has_id_token", [False, True])
+async def test_so_does_a_userinfo_that_no_longer_does(idp, has_id_token):
+    idp.refresh_token, idp.userinfo = "a refresh token", {"sub": "7", "groups": ["ops"]}
+    token = (await sign_in(idp, coordinator(idp), groups=None)).token
+    idp.granted, idp.userinfo = idp.granted * has_id_token, {"sub": "7"}
+    with pytest.raises(Forbidden):
+        await identify(coordinator(idp), token, *READ, anew=True)
+
+
+async def test_groups_that_no_refresh_names_last_as_long_as_their_id_token(idp, token, clock):
+    idp.granted = ""
+    await identify(coordinator(idp), token, "admin", anew=True)
+    clock.ahead = 3600
+    with pytest.raises(Unauthorized):
+        await identify(coordinator(idp), token, "admin", anew=True)
+
+
+@pytest.mark.parametrize("answer", [(200, "<html>Sign-in is prohibited"), (403, ""), (200, "{}")], ids=str)
+async def test_a_userinfo_that_stops_serving_a_person_ends_the_sign_in(idp, answer):
+    idp.refresh_token, idp.userinfo = "a refresh token", {"sub": "7"}
+    token = (await sign_in(idp, coordinator(idp))).token
+    idp.faults["/userinfo"] = answer
+    with pytest.raises(Unauthorized):
+        await identify(coordinator(idp), token, *READ, anew=True)
+
+
+@pytest.mark.xfail(strict=True, raises=Unauthorized, reason="Dex keeps one refresh token for each person")
+async def test_a_second_sign_in_leaves_the_first_though_it_replaces_the_refresh_token(idp, token):
+    idp.refresh_token, idp.code_for_a_dead_token = "the only one now", "invalid_request"
+    await sign_in(idp, coordinator(idp))
+    await identify(coordinator(idp), token, *READ, anew=True)
 
 
 async def test_the_store_does_not_show_a_refresh_token(idp, token):

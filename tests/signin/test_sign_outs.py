@@ -6,7 +6,7 @@ import pytest
 
 from tollgate.coordinator.signin.sessions import SignOuts
 from tollgate.runtime.tokens import Unauthorized
-from tollgate.store.interface import StoreUnavailable
+from tollgate.store.interface import SignIns, StoreUnavailable
 
 
 class Sessions:
@@ -16,15 +16,15 @@ class Sessions:
     async def sign_out(self, session, expires_at):
         self._ended.add(session)
 
-    async def signed_out(self):
+    async def sign_ins(self):
         await asyncio.sleep(0)
-        return set(self._ended)
+        return SignIns("era", set(self._ended))
 
 
 async def test_a_read_that_comes_during_a_look_waits_for_it():
     here, there = SignOuts(store := Sessions()), SignOuts(store)
     await there.add("a.b.c", 0)
-    reads = (here.require_absent("a.b.c") for _ in range(4))
+    reads = (here.require_absent("a.b.c", "era") for _ in range(4))
     assert [*map(type, await asyncio.gather(*reads, return_exceptions=True))] == [Unauthorized] * 4
 
 
@@ -32,14 +32,14 @@ async def test_a_read_is_refused_though_its_look_times_out(monkeypatch):
     monkeypatch.setattr("tollgate.coordinator.signin.sessions.LOOK_SECONDS", 0.01)
     here, there = SignOuts(store := Sessions()), SignOuts(store)
     await there.add("a.b.c", 0)
-    store.signed_out = asyncio.Event().wait
-    (outcome,) = await asyncio.gather(here.require_absent("a.b.c"), return_exceptions=True)
+    store.sign_ins = asyncio.Event().wait
+    (outcome,) = await asyncio.gather(here.require_absent("a.b.c", "era"), return_exceptions=True)
     assert isinstance(outcome, Unauthorized | StoreUnavailable)
 
 
 async def test_a_sign_out_elsewhere_counts_at_once():
     here, there = SignOuts(store := Sessions()), SignOuts(store)
-    await here.require_absent("a.b.c")
+    await here.require_absent("a.b.c", "era")
     await there.add("a.b.c", 0)
     with pytest.raises(Unauthorized):
-        await here.require_absent("a.b.c")
+        await here.require_absent("a.b.c", "era")

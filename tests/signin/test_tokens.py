@@ -37,19 +37,26 @@ async def idp(tmp_path, monkeypatch):
             "/.well-known/openid-configuration": {
                 "issuer": idp.url,
                 "jwks_uri": f"{idp.url}/keys",
+                "scopes_supported": idp.scopes,
                 **endpoints,
             },
             "/keys": {"keys": [jwt.algorithms.ECAlgorithm.to_jwk(idp.key.public_key(), as_dict=True)]},
             "/token": {"id_token": idp.granted, "access_token": "opaque"},
             "/userinfo": idp.userinfo,
         }
+        idp.asked.append(request.path)
+        if request.path == "/authorization":
+            back = URL(request.query["redirect_uri"]).with_query(state=request.query["state"])
+            raise web.HTTPFound(back.update_query(idp.consent(request.query)))
+        if fault := idp.faults.get(request.path):
+            return web.Response(status=fault[0], text=fault[1])
         if request.path == "/token":
             form = await request.post()
             idp.named_client = ("Authorization" in request.headers, "client_id" in form)
             if form["grant_type"] == "refresh_token":
                 await idp.may_answer.wait()
                 if form["refresh_token"] != idp.refresh_token:
-                    return web.json_response({"error": "invalid_grant"}, status=400)
+                    return web.json_response({"error": idp.code_for_a_dead_token}, status=400)
                 # Each is good only once.
                 idp.refresh_token += "+"
             answers["/token"]["refresh_token"] = idp.refresh_token
@@ -63,19 +70,26 @@ async def idp(tmp_path, monkeypatch):
     async with TestServer(app) as server:
         idp = SimpleNamespace(url=str(server.make_url("")), server=server, folder=tmp_path, store=store)
         idp.key, idp.granted, idp.userinfo, idp.refresh_token = new_key(), "", {}, ""
+        # By path: the status and the body that it answers with instead.
+        idp.faults, idp.asked, idp.scopes = {}, [], []
+        idp.code_for_a_dead_token = "invalid_grant"
         idp.may_answer = asyncio.Event()
         idp.may_answer.set()
         yield idp
     await store.close()
 
 
-def coordinator(idp, classes=(), **settings):
+def config_for(idp, classes=(), **settings):
     oidc = replace(Oidc(issuer=idp.url, client_id="gate", approvers=("devs",), admins=("ops",)), **settings)
     security = Security(tokens_dir=str(idp.folder))
-    config = Config(
+    return Config(
         repo=Repo(url="origin"), jobs=(Job(command="true"),), security=security, oidc=oidc, classes=classes
     )
-    return People(config, oidc, Tokens(idp.folder), idp.store)
+
+
+def coordinator(idp, classes=(), **settings):
+    config = config_for(idp, classes, **settings)
+    return People(config, config.oidc, Tokens(idp.folder), idp.store)
 
 
 async def identify(people, token, *allowed, anew=False):
@@ -217,6 +231,19 @@ async def test_a_userinfo_that_refuses_stops_only_a_sign_in_that_lacks_its_group
     assert (await sign_in(idp, coordinator(idp), email=None)).right == "approver"
     with pytest.raises(Unavailable, match="status 401"):
         await sign_in(idp, coordinator(idp), groups=None)
+
+
+@pytest.mark.parametrize("is_google", [False, True])
+async def test_a_provider_without_the_scope_for_a_refresh_token_is_asked_in_googles_way(
+    idp, monkeypatch, is_google
+):
+    if is_google:
+        monkeypatch.setattr(provider, "GOOGLE", idp.url)
+    else:
+        idp.scopes = ["offline_access"]
+    asked = URL((await coordinator(idp).begin(SignInRequest(redirect_uri="back"))).url).query
+    ways = ("offline_access" in asked["scope"], asked.get("access_type"), asked.get("prompt"))
+    assert ways == ((False, "offline", "consent") if is_google else (True, None, None))
 
 
 async def test_a_person_in_too_many_groups_is_told_so(idp):

@@ -193,6 +193,14 @@ async def test_a_dump_of_a_log_of_full_appends_comes_a_few_at_a_time(store, back
     assert max(sizes) < 5 * BATCH_BYTES < 20 * BATCH_BYTES < sum(sizes)
 
 
+async def test_an_era_of_sign_ins_lasts_until_it_is_ended(store):
+    assert (await store.sign_ins()).era is None
+    first = await store.begin_sign_ins()
+    assert await store.begin_sign_ins() == (await store.sign_ins()).era == first
+    await store.end_sign_ins()
+    assert await store.begin_sign_ins() != first
+
+
 async def test_a_grant_changes_only_from_what_it_was_and_goes_once_it_has_long_expired(store):
     assert await store.swap_grant("old", 1, None, b"0") and await store.grant("old", 1)
     assert await store.swap_grant("new", 2**32, None, b"1")

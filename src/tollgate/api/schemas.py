@@ -139,10 +139,18 @@ class CheckReport(Request, frozen=True):
             raise ValueError(f"`state` must be one of {', '.join(REPORTED_STATES)}")
 
 
+# A field of the refusal of a sign-in, with the provider's own code for it.
+PROVIDERS_ERROR = "provider_error"
+# A provider gives these if the client or the person may not have `offline_access`. The second is Keycloak's.
+OFFLINE_REFUSALS = ("invalid_scope", "not_allowed")
+
+
 class SignInRequest(Request, frozen=True):
     redirect_uri: Text
     # Where a command waits for the provider's answer, on the browser's own machine.
     port: Annotated[int, Meta(ge=1024, lt=2**16)] | None = None
+    # Whether to ask for the scope `offline_access`, if the gate would.
+    offline: bool = True
 
 
 class SignInStart(Struct, kw_only=True):

@@ -20,7 +20,7 @@ from tollgate.runtime.tasks import all_of
 from tollgate.store import layout
 from tollgate.store.backend import EVERY_KEY, Backend, Row, Write, batches, just_after, spans_to_delete
 from tollgate.store.disk import sync
-from tollgate.store.fenced import announce_drains
+from tollgate.store.fenced import announce_drains, renew_nonce
 from tollgate.store.interface import RESTORED_KEY, Overwritten, RestoreMark, read_mark
 from tollgate.store.layout import HEAD, IDENTITY, LEASE, SERIAL, SNAPSHOT, TERM, decode, encode
 
@@ -168,6 +168,7 @@ async def restore(
         (IDENTITY, _identity(restoring=False)),
     ]
     await announce_drains(backend, is_bulk=True)
+    await renew_nonce(backend, layout.SIGN_IN_ERA, is_bulk=True)
     await _swap(backend, [(IDENTITY, marker)], last, [])
     return contents.summary
 

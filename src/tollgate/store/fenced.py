@@ -8,7 +8,7 @@ import asyncio
 import hashlib
 import itertools
 import time
-from collections.abc import AsyncIterator, Collection, Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -37,6 +37,7 @@ from tollgate.store.interface import (
     Deposed,
     LeaseReading,
     ReadMoved,
+    SignIns,
     StoreReplaced,
     StoreUnavailable,
     StoreUnreadable,
@@ -47,6 +48,7 @@ from tollgate.store.layout import (
     IDENTITY,
     LEASE,
     SERIAL,
+    SIGN_IN_ERA,
     SIGNED_OUT,
     SIGNED_OUT_SERIAL,
     SNAPSHOT,
@@ -253,7 +255,7 @@ class FencedStore:
 
     async def sign_out(self, session: str, expires_at: float) -> None:
         while True:
-            serial, ended = await self._read_sign_outs()
+            _, (serial, ended) = await self._read_sign_outs()
             if session in ended:
                 return
             kept = {each: at for each, at in ended.items() if at > time.time() - EXPIRED_KEPT_SECONDS}
@@ -263,8 +265,18 @@ class FencedStore:
             ]
             await whole_of(self._backend).commit(Write(expect=[(SIGNED_OUT_SERIAL, serial)], put=rows))
 
-    async def signed_out(self) -> Collection[str]:
-        return (await self._read_sign_outs())[1]
+    async def sign_ins(self) -> SignIns:
+        era, (_, ended) = await self._read_sign_outs()
+        return SignIns(era.decode() if era else None, ended)
+
+    async def begin_sign_ins(self) -> str:
+        while not (era := (await self.sign_ins()).era):
+            first = Write(expect=[(SIGN_IN_ERA, None)], put=[(SIGN_IN_ERA, layout.nonce().encode())])
+            await whole_of(self._backend).commit(first)
+        return era
+
+    async def end_sign_ins(self) -> None:
+        await renew_nonce(self._backend, SIGN_IN_ERA)
 
     async def grant(self, session: str, expires_at: int) -> bytes | None:
         return (await whole_of(self._backend).get([layout.grant_key(expires_at, session)]))[0]
@@ -279,13 +291,14 @@ class FencedStore:
         )
         return await whole_of(self._backend).commit(write) or await self.grant(session, expires_at) == new
 
-    async def _read_sign_outs(self) -> tuple[bytes | None, dict[str, float]]:
+    async def _read_sign_outs(self) -> tuple[bytes | None, tuple[bytes | None, dict[str, float]]]:
+        """The era comes too, since every request needs both."""
         whole, known = whole_of(self._backend), self._sign_outs
-        if await whole.get([SIGNED_OUT_SERIAL]) == [known[0]]:
-            return known
-        serial, row = await whole.get([SIGNED_OUT_SERIAL, SIGNED_OUT])
-        self._sign_outs = serial, decode(row, type=dict[str, float]) if row else {}
-        return self._sign_outs
+        era, serial = await whole.get([SIGN_IN_ERA, SIGNED_OUT_SERIAL])
+        if serial != known[0]:
+            serial, row = await whole.get([SIGNED_OUT_SERIAL, SIGNED_OUT])
+            known = self._sign_outs = serial, decode(row, type=dict[str, float]) if row else {}
+        return era, known
 
     async def save_snapshot(self, term: Term, data: bytes) -> None:
         async with self._saving:
@@ -417,8 +430,13 @@ class FencedStore:
 
 
 async def announce_drains(backend: Backend, *, is_bulk: bool = False) -> None:
-    """Call after any change to the rows of drains. The condition keeps a late copy from undoing the next."""
-    whole, key = whole_of(backend), layout.DRAINS_SERIAL
+    """Call after any change to the rows of drains."""
+    await renew_nonce(backend, layout.DRAINS_SERIAL, is_bulk=is_bulk)
+
+
+async def renew_nonce(backend: Backend, key: bytes, *, is_bulk: bool = False) -> None:
+    """For a row that all gates share. The condition keeps a late copy from undoing the next."""
+    whole = whole_of(backend)
     while True:
         [old] = await whole.get([key])
         if await whole.commit(

@@ -32,6 +32,13 @@ class Term(msgspec.Struct, frozen=True):
     url: str
 
 
+class SignIns(NamedTuple):
+    """A session counts if it began in this `era`, and is not among the `ended`."""
+
+    era: str | None
+    ended: Collection[str]
+
+
 class LeaseReading(NamedTuple):
     """What the last look for a leader showed."""
 
@@ -97,7 +104,13 @@ class Store(Protocol):
     async def sign_out(self, session: str, expires_at: float) -> None:
         """It holds for every gate, and needs no term."""
 
-    async def signed_out(self) -> Collection[str]: ...
+    async def sign_ins(self) -> SignIns: ...
+
+    async def begin_sign_ins(self) -> str:
+        """Returns the present era, which it begins if this store has had none."""
+
+    async def end_sign_ins(self) -> None:
+        """Begins a new era, for every gate."""
 
     async def grant(self, session: str, expires_at: int) -> bytes | None:
         """What a sign-in is renewed with. It is for every gate, and is deleted some time after it expires."""

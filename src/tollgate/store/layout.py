@@ -29,6 +29,8 @@ REPLACED_DRAINS = b"\xff/replaced-drains"
 DRAINS_SERIAL = b"\xff/drains-serial"
 # All gates share these, which no restore touches: when each ended session expires, and a nonce for that list.
 SIGNED_OUT, SIGNED_OUT_SERIAL = b"\xff/signed-out", b"\xff/signed-out-serial"
+# A nonce that each session names. No backup has it, and each restore and take-over replaces it.
+SIGN_IN_ERA = b"\xff/sign-in-era"
 
 
 class Identity(msgspec.Struct, frozen=True):

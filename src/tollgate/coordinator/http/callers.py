@@ -44,7 +44,7 @@ class Callers:
             if not (self._people and (token := _JWT.fullmatch(shown))):
                 raise
         facts = await self._people.facts_in(token[1])
-        await self._sign_outs.require_absent(token[1])
+        await self._sign_outs.require_absent(token[1], facts.get("era"))
         return await self._people.identify(facts, *allowed, anew=anew)
 
     def _require_people(self) -> People:

@@ -113,6 +113,8 @@ class Api:
         caller = caller._replace(is_undated=seen is None)
 
         async def answer(leader: Leader) -> Reply:
+            if caller.known_as and not (is_read or may_write_here):
+                raise Unavailable("this coordinator has only just begun to lead: try again")
             with contextlib.nullcontext() if is_read else leader.late_requests.serving(route.path, seen):
                 arguments = (parameters, body, caller) if route.takes_caller else (parameters, body)
                 reply = await route.answer(leader.service, *arguments)

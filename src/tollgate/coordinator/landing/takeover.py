@@ -368,6 +368,8 @@ class Takeover:
         mark = await self._comparison.mark() or mark or RestoreMark(self._comparison.last_index)
         if replacing:
             mark = msgspec.structs.replace(mark, may_replace=replacing.copy)
+        # An old copy of the store lacks the sign-outs that came after it.
+        await self._store.end_sign_ins()
         # If this write succeeds, no later leader explains what the origin has: the store lacks records.
         await self._store.put(self._term, {RESTORED_KEY: msgspec.json.encode(mark)})
         self._move_to(BranchState.BEHIND)

@@ -8,12 +8,13 @@ import hmac
 import re
 import secrets
 import time
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 
 import jwt
 
 from tollgate.api.schemas import Session, SessionRequest, SignInRequest, SignInStart
 from tollgate.base.config import Config, Oidc
+from tollgate.base.errors import Unavailable
 from tollgate.base.gates import DEFAULT_GATE, GATE_NAME, gate_path
 from tollgate.coordinator.signin.provider import Claims, Grant, Provider
 from tollgate.coordinator.signin.sessions import Renewals
@@ -22,13 +23,14 @@ from tollgate.runtime.tokens import Caller, Forbidden, Right, Tokens, Unauthoriz
 from tollgate.store.interface import Store
 
 SESSION_ALGORITHM = "HS256"
-# A session with no `sub` is from a release that believed the names which people choose.
-SESSION_CLAIMS = ["exp", "sub"]
+# A session with no `era` is from an earlier release, and may have outlasted a restore.
+SESSION_CLAIMS = ["exp", "sub", "era"]
+_ADDRESS = {"email", "email_verified"}
 
 
 class People:
     def __init__(self, config: Config, settings: Oidc, tokens: Tokens, store: Store) -> None:
-        self._config, self._settings, self._tokens = config, settings, tokens
+        self._config, self._settings, self._tokens, self._store = config, settings, tokens, store
         self.provider = Provider(settings, config.security)
         self._renewals = Renewals(store, self.provider, self._groups_in)
         self._groups: dict[Right, tuple[str, ...]] = {
@@ -41,22 +43,36 @@ class People:
         began_at = f"port.{request.port}" if request.port else f"gate.{self._config.gate}"
         state = f"{secrets.token_urlsafe(16)}.{began_at}"
         verifier = secrets.token_urlsafe(48)
-        url = await self.provider.sign_in_page(request.redirect_uri, state, verifier)
+        url = await self.provider.sign_in_page(request.redirect_uri, state, verifier, offline=request.offline)
         return SignInStart(url=url, state=state, verifier=verifier)
 
     async def finish(self, request: SessionRequest) -> Session:
+        era, groups = await self._store.begin_sign_ins(), self._settings.groups_claim
         with _refusals():
-            claims, refresh_token = await self.provider.redeem(
-                request.code, request.redirect_uri, request.verifier
-            )
+            claims, grant = await self.provider.redeem(request.code, request.redirect_uri, request.verifier)
+        try:
+            userinfo = await self.provider.userinfo(grant, claims["sub"])
+        except Unavailable:
+            # Some providers refuse their own access token there, and only the groups are needed.
+            if groups not in claims:
+                raise
+            userinfo = {}
         expires_at = int(time.time() + 3600 * self._settings.session_hours)
-        if not refresh_token:
+        if not grant.refresh_token:
             # The provider can't be asked again, so it is believed only for as long as it vouches.
             expires_at = min(expires_at, int(claims["exp"]))
-        facts = self._facts(claims) | {"exp": expires_at, "jti": secrets.token_urlsafe(8)}
+        facts = self._facts(_merged(claims, userinfo)) | {
+            "exp": expires_at,
+            "jti": secrets.token_urlsafe(8),
+            "era": era,
+            "id_token_exp": claims["exp"],
+            # What has spoken of this person, and whether that named their groups.
+            "sources": {"id_token": groups in claims}
+            | ({"userinfo": groups in userinfo} if userinfo else {}),
+        }
         person = self._person(facts)
-        if refresh_token:
-            facts = await self._renewals.keep(facts, refresh_token)
+        if grant.refresh_token:
+            facts = await self._renewals.keep(facts, grant.refresh_token)
         return Session(
             token=jwt.encode(facts, self._key(self._tokens.own("cluster")), SESSION_ALGORITHM),
             name=person.name,
@@ -100,11 +116,26 @@ class People:
             hmac.digest(secret.encode(), purpose.encode(), "sha256"), SESSION_ALGORITHM
         )
 
-    async def _groups_in(self, refreshed: Grant, session: Claims) -> list[str] | None:
+    async def _groups_in(self, refreshed: Grant, session: Claims) -> AsyncIterator[list[str] | None]:
+        """What vouched for the person at the sign-in must do so again. Groups that it omits are gone."""
+        subject, sources = session["sub"], session["sources"]
         with _refusals():
-            claims = await self.provider.claims_in(refreshed, session["sub"])
-        if not refreshed.id_token and self._settings.groups_claim not in claims:
-            return None
+            claims = await self.provider.claims_in(refreshed, subject)
+        if claims and sources["id_token"]:
+            yield self._groups_of(claims)
+        # Gitea renews the tokens of a locked account, and turns it away only here.
+        is_needed = "userinfo" in sources or not claims
+        userinfo = await self.provider.userinfo(refreshed, subject) if is_needed else {}
+        if "userinfo" in sources and not userinfo:
+            raise Unauthorized("the provider's userinfo no longer names that person")
+        if claims or sources.get("userinfo") or self._settings.groups_claim in userinfo:
+            yield self._groups_of(userinfo | claims)
+        elif time.time() < session["id_token_exp"]:
+            yield None
+        else:
+            raise Unauthorized("only an ID token that has expired names that person's groups")
+
+    def _groups_of(self, claims: Claims) -> list[str]:
         try:
             return list(self._facts(claims)["groups"])
         except Forbidden:
@@ -140,6 +171,12 @@ class People:
             f"{names[0]} is in none of the groups that may use this gate,"
             f" by the provider's claim `{self._settings.groups_claim}`: ask the gate's admin"
         )
+
+
+def _merged(claims: Claims, userinfo: Claims) -> Claims:
+    # Each source vouches only for the address that it gives.
+    source = claims if claims.keys() >= _ADDRESS or "email" not in userinfo else userinfo
+    return userinfo | claims | {name: source.get(name) for name in _ADDRESS}
 
 
 def _names(claims: Claims) -> list[str]:

@@ -19,6 +19,7 @@ from jwt.types import Options
 from msgspec import Struct
 from yarl import URL
 
+from tollgate.api.schemas import PROVIDERS_ERROR
 from tollgate.base.config import Oidc, Security
 from tollgate.base.errors import Unavailable
 from tollgate.forge.connection import forge_context
@@ -42,10 +43,21 @@ _CHECKS: Options = {
     "verify_aud": True,
     "verify_iat": False,
 }
-_ADDRESS = {"email", "email_verified"}
+OFFLINE_SCOPE = "offline_access"
+GOOGLE = "https://accounts.google.com"
+# Entra ID limits how often a client may ask, and gives this code with `invalid_grant` in place of a 429.
+ENTRA_THROTTLES = "AADSTS50196"
 
 Claims = dict[str, Any]
 T = TypeVar("T")
+
+
+class Outage(Unavailable):
+    """The provider can't be reached, or says that it can't serve now. Any other failure counts as a no."""
+
+
+class Throttled(Outage):
+    """It wants to be asked less often."""
 
 
 class _Description(Struct):
@@ -60,13 +72,13 @@ class _Description(Struct):
 
 class Grant(Struct):
     access_token: str
-    id_token: str = ""
-    refresh_token: str = ""
+    id_token: str | None = None
+    refresh_token: str | None = None
 
 
 class _Refusal(Struct):
-    error: str
-    error_description: str = ""
+    error: str = ""
+    error_description: str | None = None
 
 
 class Provider:
@@ -118,46 +130,48 @@ class Provider:
     def _issuers(self) -> list[str]:
         return [plain := self._settings.issuer.rstrip("/"), f"{plain}/"]
 
-    async def sign_in_page(self, redirect_uri: str, state: str, verifier: str) -> str:
+    async def sign_in_page(self, redirect_uri: str, state: str, verifier: str, *, offline: bool) -> str:
         told = await self.describe()
-        usual = (
-            "profile",
-            "email",
-            *sorted({"groups", "offline_access"}.intersection(told.scopes_supported)),
-        )
+        usual = ("profile", "email", *sorted({"groups", OFFLINE_SCOPE}.intersection(told.scopes_supported)))
+        scopes = [each for each in self._settings.scopes or usual if offline or each != OFFLINE_SCOPE]
         query = {
             "response_type": "code",
             "client_id": self._settings.client_id,
-            "scope": " ".join(dict.fromkeys(["openid", *(self._settings.scopes or usual)])),
+            "scope": " ".join(dict.fromkeys(["openid", *scopes])),
             "redirect_uri": redirect_uri,
             "state": state,
             "nonce": _challenge(verifier),
             "code_challenge": _challenge(verifier),
             "code_challenge_method": "S256",
         }
+        # Google lacks that scope, and wants this for a refresh token. Others ignore what they don't know.
+        if OFFLINE_SCOPE not in told.scopes_supported:
+            query["access_type"] = "offline"
+        # Without this, only a person's very first sign-in gets one.
+        if told.issuer == GOOGLE:
+            query["prompt"] = "consent"
         return str(URL(told.authorization_endpoint).update_query(query))
 
-    async def redeem(self, code: str, redirect_uri: str, verifier: str) -> tuple[Claims, str]:
-        """With the refresh token, if the provider gives one."""
+    async def redeem(self, code: str, redirect_uri: str, verifier: str) -> tuple[Claims, Grant]:
         form = {"grant_type": "authorization_code", "code": code}
         grant = await self._grant(form | {"redirect_uri": redirect_uri, "code_verifier": verifier})
-        claims = await self.verify(grant.id_token, CLOCK_SLACK_SECONDS)
+        claims = await self.verify(grant.id_token or "", CLOCK_SLACK_SECONDS)
         # This ties the code to whoever began, even if the provider ignores the challenge.
         if claims.get("nonce") != _challenge(verifier):
             raise Unauthorized("that code belongs to another sign-in: begin again")
-        return await self._with_userinfo(claims, grant), grant.refresh_token
+        return claims, grant
 
     async def refresh(self, refresh_token: str) -> Grant:
-        """Raises `Unauthorized` if the provider no longer stands by that sign-in."""
         return await self._grant({"grant_type": "refresh_token", "refresh_token": refresh_token})
 
     async def claims_in(self, refreshed: Grant, subject: str) -> Claims:
-        """A refresh need not bring an ID token."""
-        token = refreshed.id_token
-        claims = await self.verify(token, CLOCK_SLACK_SECONDS) if token else {"sub": subject}
+        """Empty if the refresh brought no ID token, which it need not."""
+        if not refreshed.id_token:
+            return {}
+        claims = await self.verify(refreshed.id_token, CLOCK_SLACK_SECONDS)
         if claims["sub"] != subject:
             raise Unauthorized("the provider now names another person")
-        return await self._with_userinfo(claims, refreshed)
+        return claims
 
     async def _grant(self, form: dict[str, str]) -> Grant:
         told, client = await self._described(), self._settings.client_id
@@ -172,22 +186,11 @@ class Provider:
             form["client_secret"] = secret
         return await self._ask(told.token_endpoint, Grant, form, login)
 
-    async def _with_userinfo(self, claims: Claims, grant: Grant) -> Claims:
+    async def userinfo(self, grant: Grant, subject: str) -> Claims:
+        """Empty if the provider has none about that person."""
         endpoint = (await self._described()).userinfo_endpoint
-        if not endpoint or {self._settings.groups_claim, *_ADDRESS} <= claims.keys():
-            return claims
-        try:
-            more = await self._ask(endpoint, Claims, None, f"Bearer {grant.access_token}")
-        except Unavailable:
-            # Some providers refuse their own access token there, and only the groups are needed.
-            if self._settings.groups_claim in claims:
-                return claims
-            raise
-        if more.get("sub") != claims["sub"]:
-            return claims
-        # Each source vouches only for the address that it gives.
-        source = claims if claims.keys() >= _ADDRESS or "email" not in more else more
-        return more | claims | {name: source.get(name) for name in _ADDRESS}
+        more = await self._ask(endpoint, Claims, None, f"Bearer {grant.access_token}") if endpoint else {}
+        return {} if more.get("sub") != subject else more
 
     async def verify(self, token: str, slack_seconds: float = 0) -> Claims:
         """Raises `jwt.PyJWTError` unless it is a live ID token that the provider made for this gate."""
@@ -225,6 +228,7 @@ class Provider:
     async def _ask(
         self, url: str, kind: type[T], form: dict[str, str] | None = None, authorization: str | None = None
     ) -> T:
+        trouble = f"the sign-in provider gives no usable answer at {url}"
         try:
             async with (
                 asyncio.timeout(ANSWER_SECONDS),
@@ -239,22 +243,44 @@ class Provider:
                 ) as response,
             ):
                 body = await response.read()
-            if form and response.status in (400, 401):
-                raise Unauthorized(_in_words(msgspec.json.decode(body, type=_Refusal)))
-            if response.status == 200:
-                return msgspec.json.decode(body, type=kind)
-            why = f"status {response.status}"
-        except (aiohttp.ClientError, OSError, ValueError) as error:
-            why = str(error) or "it timed out"
-        raise Unavailable(f"the sign-in provider gives no usable answer at {url}: {why}")
+        except (aiohttp.ClientError, OSError) as error:
+            raise Outage(f"{trouble}: {str(error) or 'it timed out'}") from None
+        except ValueError as error:
+            raise Unavailable(f"{trouble}: {error}") from None
+        status, refusal = response.status, _refusal_in(body)
+        if status == 429 or ENTRA_THROTTLES in (refusal.error_description or ""):
+            raise Throttled(f"{trouble}: it has had too many requests")
+        is_failing = (
+            status >= 500 or status == 408 or refusal.error in ("server_error", "temporarily_unavailable")
+        )
+        if is_failing and refusal.error != "invalid_grant":
+            raise Outage(f"{trouble}: status {status}")
+        if form and refusal.error:
+            raise _in_words(refusal)
+        if status != 200:
+            raise Unavailable(f"{trouble}: status {status}")
+        try:
+            return msgspec.json.decode(body, type=kind)
+        except ValueError as error:
+            raise Unavailable(f"{trouble}: {error}") from None
 
 
 def _challenge(verifier: str) -> str:
     return base64.urlsafe_b64encode(hashlib.sha256(verifier.encode()).digest()).decode().rstrip("=")
 
 
-def _in_words(refusal: _Refusal) -> str:
+def _refusal_in(body: bytes) -> _Refusal:
+    try:
+        return msgspec.json.decode(body, type=_Refusal)
+    except ValueError:
+        return _Refusal()
+
+
+def _in_words(refusal: _Refusal) -> Unauthorized:
     remedy = "begin again"
     if refusal.error in ("invalid_client", "unauthorized_client"):
         remedy = f"the gate's admin must check oidc.client_id, and the secret in the token file {SECRET_FILE}"
-    return f"the provider refused the sign-in ({refusal.error_description or refusal.error}): {remedy}"
+    why = refusal.error_description or refusal.error
+    error = Unauthorized(f"the provider refused the sign-in ({why}): {remedy}")
+    error.facts = {PROVIDERS_ERROR: refusal.error}
+    return error

@@ -40,10 +40,10 @@ const printable = (text) => text.replace(/[^!-~]/g, "");
 
 // `status` is 0 if no answer came.
 export class ApiError extends Error {
-  constructor(status, message, index) {
+  constructor(status, message, facts = {}) {
     super(message);
     this.status = status;
-    this.index = index;
+    this.facts = facts;
   }
 
   get lasting() {
@@ -73,8 +73,8 @@ export async function send(method, path, body) {
     try {
       return await request(source, path, {}, SEND_TIMEOUT_MS, { method, body: JSON.stringify(body), headers: { "Tollgate-Seen": seen } });
     } catch (error) {
-      if (error.status !== UNDATED || (error.index ?? seen) === seen) throw error;
-      seen = error.index;
+      if (error.status !== UNDATED || (error.facts.index ?? seen) === seen) throw error;
+      seen = error.facts.index;
     }
   }
 }
@@ -143,7 +143,7 @@ async function request({ url }, path, parameters, timeoutMs = TIMEOUT_MS, sendin
   }
   const body = await response.json().catch(() => null);
   if (!body) throw new ApiError(0, `The answer, with status ${response.status}, was not the gate's or was cut short`);
-  if (!response.ok) throw new ApiError(response.status, body.error ?? `The gate answered with status ${response.status}`, body.index);
+  if (!response.ok) throw new ApiError(response.status, body.error ?? `The gate answered with status ${response.status}`, body);
   if (offered && shown === offered) {
     token.set(shown);
     offered = null;
