@@ -62,7 +62,7 @@ class Restores(History):
         """All that clients can read, and that a restore must keep."""
         site, before = self.site, None
         while True:
-            self.ids.update(self.state.changes)
+            await self.learn_ids()
             changes = {id: await self._read(id) for id in sorted(self.ids)}
             status = await site.ask(lambda service: service.status())
             now = {
@@ -76,11 +76,18 @@ class Restores(History):
             before = now
             await self.rest()
 
+    async def learn_ids(self):
+        """Retries and returns may be in the archive by now."""
+        await self.engine.stored()
+        self.ids.update(each["approval"]["id"] for each in await self.site.events("approved"))
+
     async def _read(self, id):
         try:
             view = msgspec.structs.asdict(await self.site.change(id))
         except (NotFound, Gone) as error:
             return {"error": str(error)}
+        # A restore leaves out the commits that have landed since its approval.
+        view["covers"] = view["covers"][:1]
         left_out = OF_BUILDS | ({"evidence"} if view["state"] == "queued" else set())
         return {name: value for name, value in view.items() if name not in left_out}
 
@@ -97,9 +104,9 @@ class Restores(History):
             assert change == told["changes"].get(id), f"change {id}"
         assert now == {name: told[name] for name in now}
 
-    async def _restore(self):
+    async def _restore(self, days=(0, 0, 2, 6)):
         backup = self.random.choice(self.backups) if self.random.random() < 0.75 else None
-        await self.come_back(backup, self.random.choice([0, 0, 2, 6]), all_answer=self.random.random() < 0.75)
+        await self.come_back(backup, self.random.choice(days), all_answer=self.random.random() < 0.75)
 
     async def come_back(self, backup, days_later=0, *, all_answer=True):
         """With no backup, a new gate takes over."""
@@ -137,11 +144,12 @@ class Restores(History):
     async def endings(self):
         """What becomes of each commit's approvals, in their order. New changes may get other ids."""
         await self.play_out()
-        self.ids.update(self.state.changes)
+        await self.learn_ids()
         found = {}
         for id in sorted(self.ids):
             change = await self.site.change(id)
             ending = change.state, change.reason, change.confirmation, change.called_off, bool(change.lapsed)
+            print(change.verdict)
             found.setdefault(change.title + change.commit, []).append(ending)
         return found
 
@@ -155,6 +163,12 @@ async def test_it_says_the_same_and_ends_the_same(site, seed, monkeypatch, reque
     await history.back_up()
     await history.play(14)
 
+    # A last round that runs in its outage rightly ends otherwise. So time may pass only if none could.
+    state = history.state
+    undecided = {*state.queue, *state.indexes.pending_appeals}
+    history.needy &= {commit for id in undecided for commit in state.changes[id].covers}
+    appealed = (state.changes[id] for id, appeal in state.appeals.items() if appeal.tree)
+    days = (0, 2, 6) if all(history.needy.isdisjoint(each.covers) for each in appealed) else (0,)
     told, origin = await history.told(), site.host.path
     await site.current.kill()
     shutil.copytree(origin, then := origin.with_name("origin-then"))
@@ -166,9 +180,12 @@ async def test_it_says_the_same_and_ends_the_same(site, seed, monkeypatch, reque
     origin.rename(origin.with_name("origin-live"))
     then.rename(origin)
     history.ids, history.seconds_ahead, history.needy = ids, seconds_ahead, needy
-    await history._restore()
+    await history._restore(days)
     await history.reads_as(told)
     await history.confirm()
     assert await history.endings() == live
     assert site.host.tree("main") == tree
+    # The ids of pauses go by the indexes that clients see.
+    events = [each | {"index": history.state.event_index(each["index"])} for each in await site.events()]
+    monkeypatch.setattr(site, "events", mock.AsyncMock(return_value=events))
     await site.check()
