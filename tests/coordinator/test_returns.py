@@ -298,3 +298,14 @@ async def test_a_retry_of_a_layer_keeps_it_behind_its_bottom(team):
     await team.fail_early(team.changes_of(bottom.head)[0])
     retried = await team.retry(await team.decide(*team.changes_of(top.head)))
     assert [each.commit for each in retried.changes] == [bottom.head, top.head]
+
+
+@pytest.mark.parametrize(
+    ("shared", "title", "is_replaced"), [("a", "Other", False), ("a", "Same", True), ("ab", "Other", True)]
+)
+async def test_one_shared_file_is_not_enough_to_replace_a_queued_change(team, shared, title, is_replaced):
+    old = await team.approve(version(team, "old", *shared), title="Same")
+    await team.approve(version(team, "new", *shared), title=title)
+    assert team.state.changes[old.id].no_return.startswith("change 3 may have replaced") == is_replaced
+    await team.fail_early(old)
+    assert ("old" not in await team.settle()) == is_replaced

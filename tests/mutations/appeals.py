@@ -32,7 +32,7 @@ LISTED = {
     ],
     ("core/appeals/work.py", STORIES): [("so does a fix-up on top", "yield from approval.covers", "pass")],
     ("core/appeals/work.py", RETURNS): [
-        ("so does an amendment", "elif _may_share_a_file(earlier, newer, changes):", "elif False:"),
+        ("so does an amendment", "elif _may_amend(newer, earlier, changes):", "elif False:"),
         ("a top that only waits replaces nothing", " or earlier.id in awaited()", ""),
     ],
     ("forge/terms.py", CHECKS): [

@@ -18,7 +18,7 @@ LISTED = {
         ("though it is excused", "if not each.excused or each.ended_index > since", "if not each.excused"),
         ("even by its name", "shows_alike(proof.controls, failures, flaky)", "False"),
         ("and those of others", " or self._others_fail()", ""),
-        ("a replaced change gets its proof first", "change.no_return or ", ""),
+        ("a replaced change gets its proof first", "is_barred or ", ""),
         ("so does an urgent one", " or change.urgent", ""),
     ],
     ("core/proof/controls.py", RULE): [

@@ -4,7 +4,8 @@
     ------------------------------------  ----------------------------------------------------------------
     a commit or a pull request            always
     a name: a branch, or what it reverts  unless they are two pull requests, since forks share names
-    an author and a file                  if either has no name, since nothing else tells of an amendment
+    an author and a file                  if either has no name, since nothing else tells of an amendment.
+                                          While the earlier is queued, it takes half the files, or its title
 
 So does an approval on top of an ended change, which brings that work along. One that only waits for the
 earlier change replaces nothing.
@@ -143,8 +144,16 @@ def replaced_by(
         elif newer.work and newer.work == _name(earlier):
             if not is_other_pull:
                 yield earlier, approved_again
-        elif _may_share_a_file(earlier, newer, changes):
-            yield earlier, f"change {newer.id} may have replaced it, since it has the same author and files"
+        elif _may_amend(newer, earlier, changes):
+            yield earlier, _guess(newer.id)
+
+
+def is_replaced_by_guess(change: Change) -> bool:
+    return change.no_return == _guess(change.replaced_by or 0)
+
+
+def _guess(newer: int) -> str:
+    return f"change {newer} may have replaced it, since it has the same author and files"
 
 
 def _as_of_format_7(approval: Approval) -> str:
@@ -152,11 +161,16 @@ def _as_of_format_7(approval: Approval) -> str:
     return (approval.ref or "").removeprefix("refs/").removeprefix("heads/")
 
 
-def _may_share_a_file(one: Change, other: Change, changes: Mapping[int, Change]) -> bool:
-    if (_is_named(one) and _is_named(other)) or not _author(one) or _author(one) != _author(other):
+def _may_amend(newer: Change, earlier: Change, changes: Mapping[int, Change]) -> bool:
+    if (_is_named(newer) and _is_named(earlier)) or not _author(newer) or _author(newer) != _author(earlier):
         return False
-    is_sample = max(len(one.paths), len(other.paths)) >= MOST_PATHS
-    return is_sample or not _own_paths(one, changes).isdisjoint(_own_paths(other, changes))
+    ours, theirs = _own_paths(newer, changes), _own_paths(earlier, changes)
+    shared = len(ours & theirs)
+    if not earlier.is_queued:
+        return bool(shared) or max(len(newer.paths), len(earlier.paths)) >= MOST_PATHS
+    # Its author has left it to land, so it takes more to show that it is no longer wanted.
+    is_retitled = not newer.title or newer.title != earlier.title
+    return bool(shared) and (2 * shared >= len(ours | theirs) or not is_retitled)
 
 
 def _own_paths(change: Change, changes: Mapping[int, Change]) -> set[str]:

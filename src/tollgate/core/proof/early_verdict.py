@@ -22,6 +22,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from tollgate.core.appeals.model import has_used_its_return
+from tollgate.core.appeals.work import is_replaced_by_guess
 from tollgate.core.health import outages
 from tollgate.core.model import Build, Candidate
 from tollgate.core.proof import full_proof
@@ -55,11 +56,12 @@ class ShortRuleBuilds(NamedTuple):
 def may_fail_early(state: State, suspect: Candidate) -> bool:
     """Whether the change and its children could return by themselves after a wrong verdict.
 
-    An urgent one would lose too much.
+    An urgent one would lose too much. The whole queue does not wait for one that only seems to be replaced.
     """
     change = state.changes[suspect.change or 0]
     children = map(state.changes.__getitem__, state.needed_by.get(change.id, ()))
-    return not (change.no_return or change.urgent or any(map(has_used_its_return, (change, *children))))
+    is_barred = change.no_return and not is_replaced_by_guess(change)
+    return not (is_barred or change.urgent or any(map(has_used_its_return, (change, *children))))
 
 
 def holds_up_a_pass(state: State, suspect: Candidate) -> bool:
