@@ -97,6 +97,9 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [159-retry-gets-no-longer-limit](159-retry-gets-no-longer-limit.md): A retry after a timeout did not get the longer limit
 - [160-red-main-grows-state](160-red-main-grows-state.md): The state grew without bound while main was red
 - [161-nameless-jobs-crawl](161-nameless-jobs-crawl.md): The queue crawls if the job names no tests, or a change hangs only sometimes
+- [267-queued-child-never-returns](267-queued-child-never-returns.md): A good child stayed failed if its parent was approved again while it was queued
+- [268-doomed-top-bars-the-stack](268-doomed-top-bars-the-stack.md): One outage left a good stack failed, if its top was approved while its middle was queued
+- [269-second-early-verdict](269-second-early-verdict.md): A commit that had used its return got a second early verdict, and stayed failed
 - [k19-k54-verdicts-without-a-case](k19-k54-verdicts-without-a-case.md): Known limits of verdicts and pace that had no case
 - [new-flaky-controls-put-proofs-in-turn](new-flaky-controls-put-proofs-in-turn.md): After a storm of flakes, verdicts came one after another, two runs apart (0.4.0)
 - [new-hang-and-failure](new-hang-and-failure.md): A change that both hangs and fails held the queue (0.4.0)
@@ -132,6 +135,8 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [315-unlike-evidence-forgives-a-hang](315-unlike-evidence-forgives-a-hang.md): A change that hangs landed, since unlike evidence forgave its hangs
 - [316-edit-wipes-out-failures](316-edit-wipes-out-failures.md): An unrelated edit of the server's file wiped out a tree's failures, or voided every build
 - [k-withdrawal-ahead-wipes-out-failures](k-withdrawal-ahead-wipes-out-failures.md): A withdrawal ahead wiped out a change's failures
+- [new-local-main-is-one-name](new-local-main-is-one-name.md): One person's approval from a local `main` kept another's change from returning (0.8.0)
+- [new-edit-of-the-jobs-ends-appeals](new-edit-of-the-jobs-ends-appeals.md): An edit of the server's jobs left a wrong verdict standing (0.8.0)
 
 ## Lost builds and stalls
 
@@ -198,6 +203,13 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [233-retried-parent-fails-child](233-retried-parent-fails-child.md): Withdrawing and retrying a parent failed its queued child
 - [239-openapi-is-incomplete](239-openapi-is-incomplete.md): `/openapi.json` lacked several requests
 - [249-readers-exhaust-the-store](249-readers-exhaust-the-store.md): One viewer's reads took the store to 42 GB
+- [258-replaced-revert-returns](258-replaced-revert-returns.md): A revert that was asked for again returned, and took wanted work off main
+- [259-old-version-returns](259-old-version-returns.md): A replaced commit returned, since two approvals spelt its branch differently
+- [262-approval-outlasts-a-withdrawal](262-approval-outlasts-a-withdrawal.md): With a slow forge, an approval that was sent before a withdrawal landed the commit
+- [264-withdrawal-in-an-outage](264-withdrawal-in-an-outage.md): While the origin was away, the withdrawal of a failed change was dropped
+- [265-orders-past-the-rows-size](265-orders-past-the-rows-size.md): While the origin was away, withdrawals past the 1,656th were dropped
+- [270-withdrawal-by-an-old-id](270-withdrawal-by-an-old-id.md): A withdrawal by an old id succeeded while the commit landed under a new one
+- [274-returns-one-a-push](274-returns-one-a-push.md): Overturned changes returned one to a push
 - [k52-queue-order](k52-queue-order.md): Queue order in corners: no bug is left
 - [new-after-forced-off-main](new-after-forced-off-main.md): A change landed though the one in its `after` had been forced off main (0.4.0)
 - [new-approval-outlives-withdrawal](new-approval-outlives-withdrawal.md): An approval from before a withdrawal queued the commit again (0.4.0)
@@ -221,6 +233,9 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [new-retry-leaves-child-doomed](new-retry-leaves-child-doomed.md): `retry` reported success, and left a queued child to fail (0.6.0)
 - [new-retry-leaves-grandchild-doomed](new-retry-leaves-grandchild-doomed.md): `retry` replaced one queued child, and left the next to fail (0.6.0)
 - [new-shared-read-logs-a-fault](new-shared-read-logs-a-fault.md): A read that all its readers had left was logged as a fault (0.6.0)
+- [new-waiver-of-a-failed-change](new-waiver-of-a-failed-change.md): No command took back the waiver of a failed change (0.8.0)
+- [new-retry-brings-withdrawn-work](new-retry-brings-withdrawn-work.md): A retry landed a withdrawn commit, or dropped a child's `after` (0.8.0)
+- [new-doomed-child-lets-a-late-approval-in](new-doomed-child-lets-a-late-approval-in.md): A child that could only fail let an undated approval of its withdrawn parent in (0.8.0)
 
 ## Merges, squashes and the mirror
 
@@ -268,6 +283,7 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [226-pace-around-faults](226-pace-around-faults.md): A thawed leader pushed outside the pace, and trials left refs on the origin
 - [227-lost-reply-and-large-parent](227-lost-reply-and-large-parent.md): A failed change read as queued after a lost reply, and `retry` left out a large parent
 - [250-three-small-faults](250-three-small-faults.md): A failure shown late after a lost reply, an urgent change's parent, and Gitea's pages of jobs
+- [273-withdrawn-commit-stays](273-withdrawn-commit-stays.md): A withdrawn commit stayed on the origin while its verdict was pending
 - [k27-half-a-push](k27-half-a-push.md): A host that moved main and not the fence made a landing look like an outside push
 - [new-branch-named-like-the-fence](new-branch-named-like-the-fence.md): A branch that was named like the fence stopped every landing (0.4.0)
 - [new-old-error-hides-the-cause](new-old-error-hides-the-cause.md): The error of an outage that was over hid the present one (0.4.0)
@@ -308,6 +324,11 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [192-marked-as-merged](192-marked-as-merged.md): A mark of "manually merged" cleared a refused commit
 - [193-cancel-in-deleted-review](193-cancel-in-deleted-review.md): A `/cancel` in a review that was deleted at once was missed
 - [199-far-date-on-main](199-far-date-on-main.md): A far-dated commit on main stopped every pull request on Gitea
+- [260-cancel-of-admins-failure](260-cancel-of-admins-failure.md): The gate said that `/cancel` prevents a return, and ignored it
+- [261-returns-after-a-draft-mark](261-returns-after-a-draft-mark.md): A pull request that left for a check landed after a draft mark or a failed check
+- [263-retry-lands-a-dismissed-layer](263-retry-lands-a-dismissed-layer.md): A retry of a stack's bottom landed a layer whose approval was dismissed
+- [271-says-that-it-cannot-return](271-says-that-it-cannot-return.md): A change that left for a check said that it could not return, and then landed
+- [272-overturn-is-never-told](272-overturn-is-never-told.md): An overturn that came during a reading of its pull request was never told
 - [k14-against-the-forges-rules](k14-against-the-forges-rules.md): A pull request can land against the forge's rules
 - [k23-good-pull-request-withdrawn](k23-good-pull-request-withdrawn.md): A good pull request was withdrawn or never queued
 - [k29-page-after-landing](k29-page-after-landing.md): A pull request's page is wrong after landing
@@ -374,6 +395,9 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [new-unseen-cancel-on-a-squash](new-unseen-cancel-on-a-squash.md): A top landed unasked after an outage had hidden a `/cancel` on its squashed bottom (0.6.0)
 - [new-void-request-lifts-cancel](new-void-request-lifts-cancel.md): A request that never counted lifted a `/cancel` (0.6.0)
 - [new-writer-lifts-cancel](new-writer-lifts-cancel.md): A writer who may not merge lifted a `/cancel` (0.6.0)
+- [new-renewed-requests](new-renewed-requests.md): Six more ways in which a return after a check went wrong (0.8.0)
+- [new-cancel-while-held](new-cancel-while-held.md): A `/cancel` was ignored while a token's approval waited for a place in its class (0.8.0)
+- [new-admins-key-names-a-pull-request](new-admins-key-names-a-pull-request.md): An admin's key was read as a pull request's number (0.8.0)
 
 ## A team's own CI
 
@@ -514,6 +538,7 @@ Roll-backs and pools of mixed releases [ended with 0.7.0](../one-protocol.md).
 - [new-leader-loses-large-packets](new-leader-loses-large-packets.md): A leader whose large packets were lost kept leading (0.4.0)
 - [new-leader-may-not-push](new-leader-may-not-push.md): A leader that could fetch but not push kept leading (0.4.0)
 - [new-starved-leader](new-starved-leader.md): A leader without the memory for one merge stopped the queue (0.6.0)
+- [new-wait-for-swallows-a-cancellation](new-wait-for-swallows-a-cancellation.md): A leader's term could not end while the bridge waited for the store (0.8.0)
 
 ## Checkouts, LFS and submodules
 
