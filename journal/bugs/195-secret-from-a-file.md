@@ -14,5 +14,5 @@
 
 **Failed attempt.** The first fix read only the worker's variables and the command. The tester's case still showed, since its script works the path out itself.
 
-**What stays.** The gate's own viewers can still see a secret that the job fetches, or reads from a file that nothing names. `test_so_is_one_with_lines_of_any_form[dash]` shows that, as an expected failure. No mask can mend it: dash prints a value of two lines exactly as it prints an assignment before a command, and that command's output.
+**What stays.** The gate's own viewers can still see a secret that the job fetches, or reads from a file that nothing names. Release 0.8.0 [narrowed that](n45-n46-secrets-that-nothing-names.md). No mask can mend it wholly: dash prints a value of two lines exactly as it prints an assignment before a command, and that command's output.
 The same holds for any fetched secret. A job that prints a token from a server and one that prints a request's id from it give the worker the same variables, files and bytes. Only a log that shows nothing would hide the first.

@@ -112,11 +112,13 @@ def test_a_try_gets_only_the_secrets_paths_and_services_that_are_named_for_tries
         checks = {
             "named-secret": 'test "$FOR_TRIES_TOKEN"',
             "ordinary-variable": 'test "$ORDINARY"',
+            "toolchains-variable": 'test "$JAVA_HOME"',
             "named-path": f"cat {named}/file",
             "named-socket": reach(1, f"{named}/s"),
             "named-port": f"bash -c ': </dev/tcp/127.0.0.1/{ports[0]}'",
             "secret": 'test "$DEPLOY_TOKEN"',
             "listed-secret": 'test "$PLAIN_NAME"',
+            "any-other-variable": 'test "$STRIPE_SK"',
             "login": 'test "$DATABASE"',
             "secret-file": 'grep -q . "$SIGNING_KEY_FILE"',
             "path": f"cat {listed}/file",
@@ -126,7 +128,9 @@ def test_a_try_gets_only_the_secrets_paths_and_services_that_are_named_for_tries
         }
         probe = "".join(f"{check} >/dev/null 2>&1 && echo has {name}\n" for name, check in checks.items())
         settings = f'{JOB}[tries]\nsecrets = ["FOR_TRIES_TOKEN"]\nshow = ["{named}"]\nports = [{ports[0]}]\n'
+        settings += 'variables = ["ORDINARY"]\n'
         variables = dict.fromkeys(("FOR_TRIES_TOKEN", "ORDINARY", "DEPLOY_TOKEN", "PLAIN_NAME"), "a-value")
+        variables |= {"JAVA_HOME": "/opt/java", "STRIPE_SK": "a-value"}
         variables |= {"DATABASE": "postgres://me:a-password@db/x", "SIGNING_KEY_FILE": str(key)}
         api = up(gate, "--workers", 1, settings=settings, **variables)
         commit = project.branch("probe", {"probe.sh": f"{probe}true\n"})
@@ -135,7 +139,7 @@ def test_a_try_gets_only_the_secrets_paths_and_services_that_are_named_for_tries
             lines = gate.cli("logs", *what).stdout.split("\n")
             return [line.removeprefix("has ") for line in lines if line.startswith("has ")]
 
-        assert has("--try", gate.json("try", commit, "--wait")["id"]) == [*checks][:5]
+        assert has("--try", gate.json("try", commit, "--wait")["id"]) == [*checks][:6]
         assert api.endings(change := api.approve(commit)) == ["merged"]
         assert has(change) == [*checks]
 
@@ -235,3 +239,19 @@ def test_a_try_runs_those_of_mains_jobs_that_it_needs_and_gets_no_other_jobs_sec
     gate.cli("approve", project.branch("next", {"src/b": "b"}, on=retiring), "--wait")
     tried = gate.json("try", project.branch("later", {"src/c": "c"}, on=retiring), "--wait")
     assert "got::" in gate.cli("logs", "--try", tried["id"]).stdout
+
+
+def test_what_one_job_names_as_secret_is_guarded_in_the_others(gate, project, tmp_path):
+    (folder := tmp_path / "named").mkdir()
+    (folder / "token").write_text("made-up-token\n")
+    (file := tmp_path / "settings.toml").write_text(
+        f'[[jobs]]\nname = "lint"\ncommand = "{RUN_PROBE}"\n'
+        f'[[jobs]]\ncommand = "true {folder}/token"\nsecrets = ["LICENCE"]\n[tries]\nshow = ["{folder}"]\n'
+    )
+    gate.cli("up", "--repo", project.origin, "--config", file, "--workers", 2, LICENCE="made-up-licence")
+    commit = project.branch("probe", {"probe.sh": f'echo "got:$LICENCE:$(cat {folder}/* 2>&-):"'})
+    assert (
+        "got:::" in gate.cli("logs", "--try", gate.json("try", commit, "--wait")["id"], "--shard", 0).stdout
+    )
+    assert gate.api.endings(change := gate.api.approve(commit)) == ["merged"]
+    assert "got:***:***:" in gate.cli("logs", change, "--shard", 0).stdout

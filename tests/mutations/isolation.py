@@ -14,17 +14,21 @@ LISTED = [
     (
         "worker/secrets/masking.py",
         (MASKING,),
-        ("a known secret is masked", "data.replace(secret, MASK)", "data"),
-        ("no secret is cut in two", "cut = start if start >= 0 else cut", "pass"),
+        ("a known secret is masked", "_masked(data, self.spans(readings_of(data)))", "data"),
+        ("no secret is cut in two", "if start < cut < end:", "if False:"),
     ),
     (
         "worker/secrets/masking.py",
         (MASKING,),
         ("a login is masked", "_without_logins(data[:cut])", "data[:cut]"),
         ("the start of a credential is held back", "self._held = data[cut:] + unfinished", "cut = len(data)"),
-        ("a secret variable is masked", "*secrets_among(variables, job.secrets), ", ""),
-        ("a traced secret is masked", "if len(self._secrets) < self._most:", "if False:"),
-        ("so is one in a test's name", "re.sub(form % re.escape(secret), MASK, data)", "data"),
+        ("a secret variable is masked", "self._learn(secrets_among(variables, named.listed))", "pass"),
+        (
+            "a traced secret is masked",
+            "self._learn(secrets_among({name: value}, self._printed.listed), is_given=True)",
+            "pass",
+        ),
+        ("so is one in a test's name", "_without_logins(_masked(data, spans))", "data"),
     ),
     (
         "worker/secrets/masking.py",
@@ -45,7 +49,7 @@ LISTED = [
     (
         "worker/shard.py",
         (CLUSTER, "tests/forge/test_pull_requests.py"),
-        ("a job's own secrets are masked", "self._mask.cover(start.job, os.environ)", "pass"),
+        ("a job's own secrets are masked", "self._mask.cover(named, os.environ)", "pass"),
         ("a log is masked", "JobLog(start.log_bytes, self._mask)", "JobLog(start.log_bytes)"),
         ("a test's name is masked", "self._mask.name(result.test)", "result.test"),
         ("a symptom is masked", "seconds, self._mask.name(test))", "seconds, test)"),

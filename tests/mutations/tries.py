@@ -14,9 +14,6 @@ LISTED = {
     ("core/side_builds/lifecycle.py", LEADER): [
         ("tries that are off end", "(why := config.why_no_tries)", "(why := '')")
     ],
-    ("core/side_builds/lifecycle.py", CLUSTER): [
-        ("a retired job's secret stays one", "{*listed, *self._state.secret_names}", "{*listed}")
-    ],
     ("pool/side_builds.py", POOL): [
         ("a side build gives way", "self._reconciler.lose(placement, GAVE_WAY)", "pass"),
         ("a try goes where it can be sealed", "self._roster.without_seal if aside.is_try else ()", "()"),
@@ -34,8 +31,7 @@ LISTED = {
         ("a try gets no secret from its command", "if why := sandbox.confined.refusal:", "if why := '':"),
     ],
     ("worker/sandbox/confined.py", CLUSTER): [
-        ("a try gets no secret variable", "is_secret(name, self._listed) or ", ""),
-        ("a try gets no login", " or _has_login(value))", ")"),
+        ("a try gets only the allowed variables", " if name in self._allowed}", "}"),
         ("a try gets no listed path", "mounts.allow(Access.FRESH, self._for_others)", "pass"),
     ],
     ("worker/sandbox/sandbox.py", CLUSTER): [

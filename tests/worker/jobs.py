@@ -8,6 +8,7 @@ import shlex
 
 from tollgate.base.config import Job
 from tollgate.packs.ticket import Supply, Ticket
+from tollgate.protocol.messages import NamedSecrets
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import Assignment, Disturbed
@@ -15,7 +16,7 @@ from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.shell.runner import ShellRunner
 
-ISOLATED = Isolation()
+ISOLATED, NO_SECRETS = Isolation(), NamedSecrets()
 
 
 def shell_runner(
@@ -27,6 +28,7 @@ def shell_runner(
     focus=None,
     confinement=None,
     quarantined=(),
+    secrets_of_others=NO_SECRETS,
     **job,
 ):
     worker = folder / "worker"
@@ -48,7 +50,7 @@ def shell_runner(
     cache = ObjectCache(worker / "cache", None, None)
     sandbox = Sandbox(isolation, worker, folder / "tokens")
     if confinement:
-        sandbox = sandbox.for_try(confinement, job)
+        sandbox = sandbox.for_try(confinement, job, secrets_of_others)
     return ShellRunner(assignment, Workspace(cache, worker), sandbox)
 
 

@@ -5,14 +5,16 @@ import bisect
 import json
 import os
 import random
+import shlex
 import subprocess
 import time
+from pathlib import Path
 from unittest import mock
 from urllib.parse import quote
 
 import pytest
 
-from tollgate.base.config import Job
+from tollgate.protocol.messages import NamedSecrets
 from tollgate.worker.logs import JobLog
 from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.sandbox.sandbox import Sandbox
@@ -74,7 +76,7 @@ def test_a_credential_is_masked_wherever_the_chunks_end(printed, shown):
 
 def shown_by_job(printed, variables, command="true", listed=()):
     mask = Mask()
-    mask.cover(Job(command=command, secrets=listed), variables)
+    mask.cover(NamedSecrets(listed, (command,)), variables)
     return mask.feed(printed) + mask.end()
 
 
@@ -113,6 +115,10 @@ def test_a_secret_is_masked_in_the_forms_that_programs_print():
         pytest.param("a%2Fb+%27c%22%26%2A~%C3%A9", id="urlencode"),
         pytest.param("a%2Fb%20'c%22%26*~%C3%A9", id="encodeURIComponent"),
         pytest.param("a%2Fb+%27c%22%26*%7E%C3%A9", id="URLSearchParams"),
+        pytest.param("a%2fb+%27c%22%26%2a~%c3%a9", id="curl"),
+        pytest.param(r"a/b \u0027c\"\u0026*~é", id="Gson"),
+        pytest.param(r"a/b \u0027c\u0022\u0026*~\u00E9", id=".NET's JSON"),
+        pytest.param("a/b &#x27;c&quot;&amp;*~&#233;", id="HTML"),
         pytest.param(r"a/b 'c\"&*~é", id="JSON.stringify"),
         pytest.param(r"a/b 'c\"\u0026*~é", id="Go's JSON"),
         pytest.param(r"a\/b 'c\"&*~\u00e9", id="PHP's JSON"),
@@ -125,6 +131,121 @@ def test_and_in_each_librarys_own_way(printed):
     assert shown_by_job(printed.encode(), {"A_TOKEN": """a/b 'c"&*~é"""}) == b"***"
 
 
+def in_chunks(chance, mask, printed):
+    cuts = sorted(chance.sample(range(len(printed)), chance.randrange(min(len(printed), 12))))
+    chunks = (printed[start:end] for start, end in zip([0, *cuts], [*cuts, None], strict=True))
+    return b"".join([*map(mask.feed, chunks), mask.end()])
+
+
+ESCAPES = {
+    "URL": lambda letter: "".join(f"%{byte:02x}" for byte in letter.encode()),
+    "JSON": lambda letter: "".join(f"\\u{half}" for half in letter.encode("utf-16-be").hex(" ", 2).split()),
+    "HTML": lambda letter: f"&#{ord(letter)};",
+}
+
+
+@pytest.mark.parametrize(("kind", "always"), [("URL", "%"), ("JSON", "\\"), ("HTML", "&")])
+def test_and_whichever_of_its_characters_are_escaped_and_wherever_the_chunks_end(kind, always):
+    chance = random.Random(1)
+    for _ in range(300):
+        secret = "".join(chance.choices("abc41/+=%&\\é🔑", k=12))
+        escaped = (
+            ESCAPES[kind](each) if each == always or chance.random() < 0.4 else each for each in secret
+        )
+        (mask := Mask()).cover(NamedSecrets(), {"A_TOKEN": secret})
+        assert in_chunks(chance, mask, f"<{''.join(escaped)}> 5%".encode()) == b"<***> 5%", secret
+
+
+@pytest.mark.parametrize("user", ["bot:", "ci:", "anna:"])
+@pytest.mark.parametrize("password", ["k7Qw2x", "k7Qw2xZ"])
+def test_a_short_password_is_masked_in_base64(user, password):
+    shown = shown_by_job(base64.b64encode(f"{user}{password}".encode()), {"DB_PASSWORD": password})
+    before, _, after = shown.partition(b"***")
+    assert len(before) <= len(user) * 4 // 3 + 1 and len(after.rstrip(b"=")) <= 1
+
+
+CONNECTIONS = [
+    "jdbc:postgresql://db/app?user=app&password={}&ssl=true",
+    "jdbc:sqlserver://db;user=app;password={}",
+    "jdbc:oracle:thin:app/{}@db:1521/app",
+    "Server=db;User Id=app;Password={};",
+    "Server=db; User Id=app; Password='{}'",
+    "Driver={{SQL Server}};UID=app;PWD={{{}}}",
+    "host=db user=app password={} sslmode=require",
+    "AccountName=app;AccountKey={};EndpointSuffix=example",
+    "app:{}@tcp(db:3306)/app",
+    "-Xmx1g -Ddb.password={}",
+]
+
+
+@pytest.mark.parametrize("form", CONNECTIONS)
+def test_the_password_in_a_connection_string_is_masked_anywhere(form):
+    value = form.format("m4de+up==")
+    assert shown_by_job(b"app m4de+up==", {"PLAIN": value}) == b"app ***"
+    assert shown_by_job(b"app m4de+up==", {}, f"migrate {shlex.quote(value)}") == b"app ***"
+
+
+def test_and_in_one_that_the_worker_has_never_seen():
+    assert (
+        masked([b"no Server=db;Pass", b"word=m4de-up;Pooling=no"]) == b"no Server=db;Password=***;Pooling=no"
+    )
+
+
+@pytest.mark.parametrize(
+    ("printed", "shown"),
+    [
+        *(
+            (f"got {mark}{'Madeup0' * 5} here", "got *** here")
+            for mark in ("ghs_", "github_pat_", "glpat-", "npm_")
+        ),
+        ("got eyJtYWRlIjoidXAifQ.eyJtYWRlIjoidXAifQ.bWFkZS11cA.", "got ***."),
+        ('{"access_token": "made-up", "expires_in": 1}', '{"access_token": "***", "expires_in": 1}'),
+        ('{"SecretAccessKey":"made-up","a":1}', '{"SecretAccessKey":"***","a":1}'),
+        ("npm_config_fetch_retry_maxtimeout_2 test_ghp_is_refused_by_the_server_2", None),
+    ],
+)
+def test_a_fetched_token_is_masked_if_its_issuer_marks_it(printed, shown):
+    for cut in range(len(printed)):
+        assert masked([printed[:cut].encode(), printed[cut:].encode()]).decode() == (shown or printed)
+
+
+TOKEN = "tok_Ab3dEf6hIj9kLm2nOp5qRs8tUv1wXy4zQq7r"
+
+
+@pytest.mark.parametrize(
+    ("printed", "shown"),
+    [
+        (f"assert '{TOKEN[:12]}...{TOKEN[-13:]}' == 'x'", "assert '***...***' == 'x'"),
+        (f"FAILED a.py - got '{TOKEN[:20]}...\n", "FAILED a.py - got '***...\n"),
+        (f"{{'a': 1...{TOKEN[-9:]}'}}", "{'a': 1...***'}"),
+    ],
+)
+@pytest.mark.parametrize("is_given", [True, False])
+def test_a_shortened_secret_is_masked_if_the_job_has_it(printed, shown, is_given):
+    """Otherwise the mask would tell the job which of its guesses begin as the secret does."""
+    chance = random.Random(1)
+    for _ in range(30):
+        (mask := Mask()).cover(NamedSecrets(), {"API_TOKEN": TOKEN})
+        mask.follow(mock.Mock(checkout=Path("/"), find=Path), {"API_TOKEN": TOKEN} if is_given else {})
+        assert in_chunks(chance, mask, printed.encode()).decode() == (shown if is_given else printed)
+
+
+@pytest.mark.parametrize(
+    ("variable", "value", "file"),
+    [
+        ("API_TOKEN_FILE", "current", "current"),
+        ("SECRETS_DIR", "", "current"),
+        ("SECRETS_DIR", "", "another"),
+    ],
+)
+def test_a_file_that_is_renewed_is_learnt_again(tmp_path, variable, value, file):
+    (tmp_path / "current").write_text("the-old-one")
+    (mask := Mask()).cover(NamedSecrets(), {variable: str(tmp_path / value)})
+    (tmp_path / "next").write_text("the-new-one")
+    (tmp_path / "next").replace(tmp_path / file)
+    assert mask.feed(b"the-old-one the-new-one") + mask.end() == b"*** ***"
+
+
 @pytest.mark.parametrize("gap", ["\n", "\r\n", r"\n", "\nE       ", "\x1b[0m\n\x1b[1m\x1b[31mE   "])
 @pytest.mark.parametrize("width", [60, 64, 76])
 def test_and_in_base64_that_is_broken_into_lines(width, gap):
@@ -133,7 +254,7 @@ def test_and_in_base64_that_is_broken_into_lines(width, gap):
         encoded = base64.b64encode(f"{'x' * before}{secret}".encode()).decode()
         printed = f"{encoded[:width]}{gap}{encoded[width:]}\n".encode()
         for chunks in ([printed], [bytes([byte]) for byte in printed]):
-            (mask := Mask()).cover(Job(command="true"), {"A_TOKEN": secret})
+            (mask := Mask()).cover(NamedSecrets(), {"A_TOKEN": secret})
             shown = b"".join([*map(mask.feed, chunks), mask.end()])
             assert b"***" in shown and len(shown) <= len(printed) - len(secret), printed
 
@@ -226,15 +347,7 @@ def test_a_secret_from_a_file_is_masked(tmp_path, command, secret):
     assert_hidden_wherever_the_chunks_end(tmp_path, command, secret)
 
 
-@pytest.mark.parametrize(
-    "shell",
-    [
-        "bash",
-        pytest.param(
-            "dash", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it quotes nothing")
-        ),
-    ],
-)
+@pytest.mark.parametrize("shell", ["bash", "dash"])
 def test_so_is_one_with_lines_of_any_form(tmp_path, shell):
     command = f"{shell} -xc 'DB_CREDENTIALS=$(cat file); echo the end'"
     assert_hidden_wherever_the_chunks_end(tmp_path, command, "user: ann\nword: hidden\n")
@@ -267,7 +380,7 @@ def most_forms(monkeypatch):
 def test_the_workers_own_secrets_leave_room_for_traced_ones(tmp_path, most_forms):
     (tmp_path / "token").write_text("from-a-file")
     many = "\n".join(f"number-{number}" for number in range(most_forms))
-    (mask := Mask(start=tmp_path)).cover(Job(command="true"), {"A_TOKEN": many})
+    (mask := Mask(start=tmp_path)).cover(NamedSecrets(), {"A_TOKEN": many})
     shown = mask.feed(b"+ B_TOKEN=hidden\n+ cat token\nuse hidden from-a-file\n") + mask.end()
     assert shown.endswith(b"use *** ***\n")
 
@@ -307,7 +420,7 @@ def test_a_traced_file_is_learnt_whatever_else_the_trace_shows(tmp_path, trace):
 @pytest.mark.parametrize("is_traced", [False, True])
 def test_a_named_file_is_learnt_though_the_job_fetches_it_later(tmp_path, is_traced):
     mask, file = Mask(start=tmp_path), tmp_path / "npm"
-    mask.cover(Job(command="true"), {} if is_traced else {"NPM_TOKEN_FILE": str(file)})
+    mask.cover(NamedSecrets(), {} if is_traced else {"NPM_TOKEN_FILE": str(file)})
     mask.feed(f"+ NPM_TOKEN_FILE={file}\n".encode() * is_traced + b"+ fetch\ndone\n")
     file.write_text("hidden")
     (tmp_path / "VERSION").write_text("release-1")
@@ -330,7 +443,6 @@ def test_but_the_key_of_a_service_for_logs_is(tmp_path, name):
     assert b"hidden-value" not in mask.feed(b"+ cat fetched\n+ true hidden-value\n") + mask.end()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its path is masked too")
 def test_such_a_file_is_learnt_if_its_variable_is_named_like_a_secret(tmp_path):
     mask, file = Mask(start=tmp_path), tmp_path / ".fetched"
     mask.feed(f"+ export NPM_CREDENTIALS={file}\n+ fetch\ndone\n".encode())
@@ -375,11 +487,17 @@ def test_and_one_after_more_than_can_be_remembered(most_forms):
         b"+ GH_TOKEN= pytest\npytest failed\n",
         b"ab12" * 16 + b"  a.tar\n" + b"cd34" * 16 + b"\nFAILED\n",
         b"+ USE_TOKEN=1\n+ make test\nFAILED\n",
+        b"+ USE_TOKEN=1\n" + b"the trace is off\n" * 40 + b"+ true\n",
+        b"+ USE_TOKEN=1\nFAILED\n",
         b"expected -----BEGIN PRIVATE KEY----- but got nothing\nFAILED\n",
     ],
 )
 def test_other_output_stays(printed):
     assert masked([printed]) == printed
+
+
+def test_the_output_of_a_command_that_dash_gives_a_secret_stays():
+    assert masked([b"+ A_TOKEN=hidden make\nFAILED\n+ true\n"]) == b"+ A_TOKEN=***\nFAILED\n+ true\n"
 
 
 def test_a_word_that_a_test_prints_is_not_hidden_from_then_on():

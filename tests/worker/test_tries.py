@@ -14,7 +14,16 @@ from tests.worker import own_host
 from tests.worker.jobs import start as start_job
 from tests.worker.test_node import node, start  # noqa: F401
 from tests.worker.test_sealed_network import needs_root, python
-from tollgate.protocol.messages import Confinement, Greet, Limit, Start, StartTry, Stop, WorkerCommand
+from tollgate.protocol.messages import (
+    Confinement,
+    Greet,
+    Limit,
+    NamedSecrets,
+    Start,
+    StartTry,
+    Stop,
+    WorkerCommand,
+)
 from tollgate.worker import shard
 
 # ruff: noqa: F811
@@ -64,8 +73,10 @@ async def test_nor_does_a_worker_that_cannot_seal(sealing_node):
         ("MODE=careful make", Confinement(), True),
         ("API_TOKEN=a-long-value make", Confinement(), False),
         ("curl https://me:a-password@example.com/x", Confinement(), False),
-        ("API_TOKEN=a-long-value make", Confinement(secrets=("API_TOKEN",)), True),
-        ("DB=postgres://me:a-password@db/x make", Confinement(secrets=("DB",)), True),
+        ("migrate 'host=db password=a-password'", Confinement(), False),
+        ('API_TOKEN=1 make --token="$TOKEN"; true', Confinement(), True),
+        ("API_TOKEN=a-long-value make", Confinement(variables=("API_TOKEN",)), True),
+        ("DB=postgres://me:a-password@db/x make", Confinement(variables=("DB",)), True),
         ("POSTGRES_PASSWORD=postgres make", Confinement(is_command_public=True), True),
     ],
 )
@@ -110,3 +121,32 @@ async def test_a_try_finds_no_socket_of_the_machine(tmp_path, place, is_try):
         code = python(f"socket.socket(socket.AF_UNIX).connect({path!r})")
         job, _ = start_job(tmp_path, code, confinement=Confinement() if is_try else None)
         assert (await job).passed != is_try
+
+
+async def output_of_try(folder, command, confinement=None, **options):
+    job, output = start_job(folder, command, confinement=confinement or Confinement(), **options)
+    await job
+    return output.decode()
+
+
+async def test_a_try_gets_only_a_toolchains_variables_and_those_that_are_named(tmp_path, monkeypatch):
+    for name in ("STRIPE_SK", "PG_CONNINFO", "https_proxy", "NAMED", "JAVA_HOME", "GOPATH"):
+        monkeypatch.setenv(name, f"has-{name}")
+    confinement, others = Confinement(variables=("NAMED",)), NamedSecrets(listed=("GOPATH",))
+    look = "cat /proc/[0-9]*/environ 2>&- | tr '\\0' '\\n' | grep -o '=has-[A-Za-z_]\\+' | sort -u"
+    output = await output_of_try(tmp_path, look, confinement, secrets_of_others=others)
+    assert output.split() == ["=has-JAVA_HOME", "=has-NAMED"]
+
+
+async def test_a_try_gets_no_file_that_a_withheld_variable_or_another_jobs_command_names(
+    tmp_path, monkeypatch
+):
+    (folder := tmp_path / "files").mkdir()
+    for name in ("pin", "token", "named", "other"):
+        (folder / name).write_text(f"{name}\n")
+    monkeypatch.setenv("DEPLOY_PIN", str(folder / "pin"))
+    monkeypatch.setenv("NAMED", str(folder / "named"))
+    confinement = Confinement(variables=("NAMED",), show=(str(folder),))
+    others = NamedSecrets(commands=(f"publish {folder}/token",))
+    output = await output_of_try(tmp_path, f"cat {folder}/*", confinement, secrets_of_others=others)
+    assert output.split() == ["named", "other"]

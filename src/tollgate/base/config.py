@@ -348,6 +348,9 @@ class Queue(Section, frozen=True, kw_only=True):
             raise ValueError("window_ceiling is below window_floor or window_start")
 
 
+_GivenVariable = Annotated[str, form(r"^[A-Za-z_][A-Za-z0-9_]*\Z", "a variable's name, not its value")]
+
+
 class Tries(Section, frozen=True, kw_only=True):
     """Builds of commits that nobody has reviewed."""
 
@@ -357,10 +360,10 @@ class Tries(Section, frozen=True, kw_only=True):
     enabled: bool | None = None
     # One person or token may have so many under way.
     per_person: Annotated[int, Meta(ge=1, le=500)] = 3
-    # Tries get these despite their seal: secret variables, paths that the workers list, and local ports.
-    secrets: tuple[
-        Annotated[str, form(r"^[A-Za-z_][A-Za-z0-9_]*\Z", "a variable's name, not its value")], ...
-    ] = ()
+    # Tries get these despite their seal: variables, variables whose values are masked, paths that the workers
+    # list, and local ports.
+    variables: tuple[_GivenVariable, ...] = ()
+    secrets: tuple[_GivenVariable, ...] = ()
     show: tuple[Annotated[str, form(r"^/[^\x00]+\Z", "a whole path from /")], ...] = ()
     ports: tuple[Annotated[int, Meta(ge=1, le=65535)], ...] = ()
 
@@ -763,9 +766,9 @@ class Config(Section, frozen=True, kw_only=True):
         return None
 
     def _check_ci(self, ci: Ci) -> None:
-        if self.tries.secrets or self.tries.show or self.tries.ports:
+        if self.tries.variables or self.tries.secrets or self.tries.show or self.tries.ports:
             raise ValueError(
-                "under [ci], the CI decides what a try gets: delete tries.secrets, show and ports"
+                "under [ci], the CI decides what a try gets: delete tries.variables, secrets, show and ports"
             )
         if self.jobs:
             raise ValueError("[ci] takes the place of [[jobs]]: keep one of them")

@@ -19,8 +19,6 @@ class SideBuildRun(Struct, frozen=True):
     jobs: tuple[Job, ...]
     # Nobody has reviewed the code of a try.
     is_try: bool
-    # Some job of main's calls these variables secret, whether or not that job runs here.
-    secrets: tuple[str, ...] = ()
 
 
 class Scope(Struct, frozen=True):

@@ -116,8 +116,6 @@ class State(Struct, kw_only=True, dict=True):
     job_rules: str = ""
     # Under such a file, this has by digest every set of jobs that a build may still run.
     job_sets: dict[str, JobSet] = field(default_factory=dict)
-    # A variable that main's jobs have ever listed as secret stays so, since no edit takes it off the workers.
-    secret_names: tuple[str, ...] = ()
     # Waivers are by commit. All of them end when main's jobs change.
     waivers: dict[str, Waiver] = field(default_factory=dict)
     quarantine: Quarantine = field(default_factory=Quarantine)

@@ -11,13 +11,22 @@ from msgspec.structs import asdict, replace
 from tollgate.base.config import Config, Job, is_undeclared
 from tollgate.base.gates import Tenant, aliases_of
 from tollgate.base.jobs_file import JobSet
-from tollgate.core.effects import Dispatch, SideBuildRun
+from tollgate.core.effects import Dispatch
 from tollgate.core.health.hangs import HangLimit
 from tollgate.core.outcomes import Lost
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.labels import Labels
 from tollgate.pool.placement import Request
-from tollgate.protocol.messages import ALL_THE_ROOM, Confinement, Greet, Held, Limit, Start, StartTry
+from tollgate.protocol.messages import (
+    ALL_THE_ROOM,
+    Confinement,
+    Greet,
+    Held,
+    Limit,
+    NamedSecrets,
+    Start,
+    StartTry,
+)
 
 # What so many trees have needed is the job's habit, and no chance.
 HABITUAL_TREES = 3
@@ -66,7 +75,8 @@ def ticket_for(job: Job, request: Request) -> Ticket:
 class _Shards:
     """The shards of one set of jobs, by number."""
 
-    def __init__(self, digest: str, config: Config) -> None:
+    def __init__(self, digest: str, config: Config, secrets: NamedSecrets) -> None:
+        self.secrets = secrets.with_those_of(*config.jobs)
         self.digest, self.focusing = digest, config.focusing_shards
         self.jobs = [(job, shard) for job in config.voting_jobs for shard in range(job.shards)]
         self.labels = [Labels(job.labels) for job, _ in self.jobs]
@@ -84,7 +94,8 @@ class CommandWriter:
         self.precautions = Precautions()
 
     def follow_jobs(self, digest: str, of_main: Config) -> None:
-        self._main = _Shards(digest, of_main)
+        listed = NamedSecrets((*of_main.listed_secrets, *of_main.tries.secrets))
+        self._main = _Shards(digest, of_main, listed)
         self._limits.clear()
 
     def limit_of(self, job: Job) -> HangLimit:
@@ -99,7 +110,9 @@ class CommandWriter:
             if len(self._sets) >= REMEMBERED_SETS:
                 del self._sets[next(iter(self._sets))]
                 self._limits.clear()
-            self._sets[jobs.digest] = _Shards(jobs.digest, self._config.with_jobs(jobs.jobs))
+            self._sets[jobs.digest] = _Shards(
+                jobs.digest, self._config.with_jobs(jobs.jobs), self._main.secrets
+            )
         return self._sets[jobs.digest]
 
     def start(self, request: Request, shard: int, offer: int = 0, *, is_rerun: bool = False) -> Start:
@@ -130,7 +143,39 @@ class CommandWriter:
             precautions=self.precautions.of(job.name, dispatch.tree),
             is_rerun=is_rerun,
             tenant=self._config.tenant or Tenant(),
+            secrets=shards.secrets,
         )
+
+    def side_start(self, request: Request, shard: int, offer: int) -> Start:
+        config, dispatch = self._config, request.dispatch
+        job, job_shard = _shards(dispatch)[shard]
+        held = Held(
+            build=dispatch.build,
+            shard=shard,
+            tree=dispatch.tree,
+            job_digest="",
+            epoch=self._epoch,
+            offer=offer,
+            limit=self.limit_of(job),
+            gate=config.gate,
+        )
+        start = Start(
+            held=held,
+            attempt=dispatch.attempt,
+            job=job,
+            job_shard=job_shard,
+            ticket=replace(ticket_for(job, request), aliases=self._aliases),
+            quarantined=dispatch.quarantined,
+            quarantined_files=dispatch.quarantined_files,
+            prepare_seconds=config.cluster.prepare_seconds,
+            log_bytes=config.retention.log_bytes_per_shard,
+            tenant=config.tenant or Tenant(),
+            secrets=self._main.secrets,
+        )
+        if not (dispatch.side_build and dispatch.side_build.is_try):
+            return start
+        sealed = replace(start, job=replace(job, sealed=True))
+        return StartTry(**asdict(sealed), confinement=_confinement(config))
 
     def request(self, dispatch: Dispatch, ticket: Ticket) -> Request:
         return _grouped(dispatch, ticket, self._shards_of(dispatch.jobs).labels)
@@ -192,47 +237,11 @@ def _grouped(dispatch: Dispatch, ticket: Ticket, labels: list[Labels]) -> Reques
     return request
 
 
-def side_start(
-    config: Config, epoch: int, limit_of: Callable[[Job], HangLimit], request: Request, shard: int, offer: int
-) -> Start:
-    dispatch = request.dispatch
-    job, job_shard = _shards(dispatch)[shard]
-    start = Start(
-        held=Held(
-            build=dispatch.build,
-            shard=shard,
-            tree=dispatch.tree,
-            job_digest="",
-            epoch=epoch,
-            offer=offer,
-            limit=limit_of(job),
-            gate=config.gate,
-        ),
-        attempt=dispatch.attempt,
-        job=job,
-        job_shard=job_shard,
-        ticket=replace(
-            ticket_for(job, request), aliases=aliases_of(config.repo.branch, config.default_branch)
-        ),
-        quarantined=dispatch.quarantined,
-        quarantined_files=dispatch.quarantined_files,
-        prepare_seconds=config.cluster.prepare_seconds,
-        log_bytes=config.retention.log_bytes_per_shard,
-        tenant=config.tenant or Tenant(),
-    )
-    if not (dispatch.side_build and dispatch.side_build.is_try):
-        return start
-    sealed = replace(start, job=replace(job, sealed=True))
-    return StartTry(**asdict(sealed), confinement=_confinement(config, dispatch.side_build))
-
-
-def _confinement(config: Config, aside: SideBuildRun) -> Confinement:
-    """A job gets the secrets that other jobs list too, so all of those are withheld."""
+def _confinement(config: Config) -> Confinement:
     tries = config.tries
     return Confinement(
-        secrets=tries.secrets,
+        variables=(*tries.variables, *tries.secrets),
         show=tries.show,
         ports=tries.ports,
-        listed=tuple(sorted({*config.listed_secrets, *aside.secrets})),
         is_command_public=bool(config.jobs_file),
     )

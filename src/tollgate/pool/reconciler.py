@@ -6,7 +6,6 @@ compared with what they should hold once that change is complete, so no method i
 
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
-from functools import partial
 from itertools import count
 
 from tollgate.base.config import Config
@@ -14,7 +13,7 @@ from tollgate.core.model import Build, Seat
 from tollgate.core.outcomes import Failed, Lost, Passed, Ran
 from tollgate.core.side_builds.model import GAVE_WAY
 from tollgate.pool.choice import choose_stand_in
-from tollgate.pool.commands import CommandWriter, side_start
+from tollgate.pool.commands import CommandWriter
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.labels import Labels
 from tollgate.pool.machine_health import MachineHealth
@@ -77,7 +76,6 @@ class WorkerReconciler:
         self._lease = config.cluster.worker_lease_seconds
         self._listener, self._send = listener, send
         self.commands = CommandWriter(config, epoch, listener.hang_limit)
-        self._side_start = partial(side_start, config, epoch, self.commands.limit_of)
         self.roster = Roster(config.shards, config.voting_jobs)
         self.roster.learn_labels({*config.job_limits.labels})
         self.placements = Placements()
@@ -246,7 +244,7 @@ class WorkerReconciler:
         elif placement.request and worker.report.held is None:
             worker.awaited = True
             if placement.is_side_build:
-                command = self._side_start(placement.request, shard, placement.offer)
+                command = self.commands.side_start(placement.request, shard, placement.offer)
             else:
                 command = self.commands.start(
                     placement.request, shard, placement.offer, is_rerun=shard in placement.moved

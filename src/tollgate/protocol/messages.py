@@ -36,15 +36,27 @@ ANY_WORKER = ""
 ALL_THE_ROOM = "room"
 
 
+class NamedSecrets(Struct, frozen=True, omit_defaults=True):
+    """What the settings of a gate's jobs call secret. Its jobs share machines, so this is guarded in each."""
+
+    # The variables that they list, and their commands, which may spell out secrets or name their files.
+    listed: tuple[str, ...] = ()
+    commands: tuple[str, ...] = ()
+
+    def with_those_of(self, *jobs: Job) -> "NamedSecrets":
+        return NamedSecrets(
+            tuple(sorted({*self.listed, *(name for job in jobs for name in job.secrets)})),
+            tuple(sorted({*self.commands, *(job.command for job in jobs)})),
+        )
+
+
 class Confinement(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """What a try may have of the machine that it runs on. Nobody has reviewed its code."""
 
-    # The secret variables, listed paths and ports of the machine that the operator has named for tries.
-    secrets: tuple[str, ...] = ()
+    # The variables, listed paths and ports of the machine that the operator has named for tries.
+    variables: tuple[str, ...] = ()
     show: tuple[str, ...] = ()
     ports: tuple[int, ...] = ()
-    # The variables that any job lists as secret.
-    listed: tuple[str, ...] = ()
     # The job's command is in the repository, so nothing that it spells out is secret from an author.
     is_command_public: bool = False
 
@@ -148,6 +160,7 @@ class Start(Message, frozen=True, kw_only=True):
     # The named files of those that have any, by which pytest's plugin tells a test from its namesakes.
     quarantined_files: tuple[tuple[str, tuple[str, ...]], ...] = ()
     tenant: Tenant = Tenant()
+    secrets: NamedSecrets = NamedSecrets()
     # What earlier builds lacked.
     precautions: tuple[str, ...] = ()
     # Another worker has started this shard before.

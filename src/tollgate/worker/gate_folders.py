@@ -51,7 +51,7 @@ class GateFolders:
         """`host` is what `enter` gave for its gate."""
         name = start.tenant.id + OF_TRIES
         self._folder = folder = host.dir / GATES / f"{start.held.gate}@{name}"
-        sandbox = host.sandbox.for_try(start.confinement, start.job)
+        sandbox = host.sandbox.for_try(start.confinement, start.job, start.secrets)
         if folder not in self._workspaces:
             self._workspaces[folder] = self._workspace_in(folder)
         return replace(host, sandbox=sandbox), self._workspaces[folder]

@@ -8,7 +8,7 @@ stops either by cancelling the task. Any exception makes the build lost. It blam
 import contextlib
 import functools
 from abc import ABC, abstractmethod
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Mapping
 from importlib.metadata import entry_points
 
 from msgspec import Struct
@@ -19,6 +19,7 @@ from tollgate.packs.faults import MachineFault
 from tollgate.packs.ticket import Supply
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.sandbox.sandbox import Sandbox
+from tollgate.worker.secrets.job_files import JobFiles
 
 LogSink = Callable[[bytes], None]
 # So many builds of a tree take some minutes at least. Until then, a short disk is not held against it.
@@ -81,6 +82,8 @@ class Runner(ABC):
         self.report_failure: Callable[[str], None] = lambda test: None
         # Call it with the seconds for which some test has been running, while others keep the job talking.
         self.report_long_test: Callable[[float], None] = lambda seconds: None
+        # Call it with the job's files and variables before it starts, so that its secrets are masked.
+        self.report_start: Callable[[JobFiles, Mapping[str, str]], None] = lambda files, variables: None
         # Call it during `run` once the job has ended. No timeout counts the clearing up that follows.
         self.report_end: Callable[[], None] = lambda: None
 

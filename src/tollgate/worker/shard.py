@@ -90,8 +90,9 @@ class Shard:
         report: Callable[..., None],
     ) -> None:
         """`report` takes the fields of `Held` that have changed."""
-        self._mask = Mask(host.sandbox.secrets(start.job.command), workspace.checkout)
-        self._mask.cover(start.job, os.environ)
+        named = start.secrets.with_those_of(start.job)
+        self._mask = Mask(host.sandbox.secrets(" ".join(named.commands)), workspace.checkout)
+        self._mask.cover(named, os.environ)
         self.log = JobLog(start.log_bytes, self._mask)
         self.watchdog = Watchdog(start)
         self._start = start
@@ -259,6 +260,7 @@ class Shard:
     def _make_runner(self, assignment: Assignment) -> Runner:
         runner = runner_named(assignment.job.runner)(assignment, self._workspace, self._host.sandbox)
         runner.report_failure, runner.report_long_test = self._note_symptom, self._note_long_test
+        runner.report_start = self._mask.follow
         return runner
 
     async def _prepare_or_blame(self, runner: Runner) -> None:

@@ -6,7 +6,6 @@ from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.state import State
 
 MOST_WAIVERS = 100
-MOST_SECRET_NAMES = 1000
 
 
 def defined(state: State, record: r.JobsDefined) -> None:
@@ -38,7 +37,6 @@ def configured(state: State, record: r.Configured) -> None:
 
 
 def main_has(state: State, digest: str) -> None:
-    _note_secrets(state, digest)
     if digest == state.job:
         return
     old, new = (_shards_of(state, each) for each in (state.job, digest))
@@ -52,13 +50,6 @@ def main_has(state: State, digest: str) -> None:
     state.waivers.clear()
     for id in state.queue:
         state.changes[id].waiver = None
-
-
-def _note_secrets(state: State, digest: str) -> None:
-    jobs = state.job_sets[digest].jobs if digest in state.job_sets else ()
-    names = [*dict.fromkeys(name for job in jobs for name in job.secrets)]
-    earlier = [name for name in state.secret_names if name not in names]
-    state.secret_names = (*earlier, *names)[-MOST_SECRET_NAMES:]
 
 
 def _shards_of(state: State, digest: str) -> list[tuple[Job, int]]:

@@ -102,9 +102,7 @@ class SideBuilds:
             return
         run, digest, priority = self._state.next_build, self._state.job, PRIORITIES[side.purpose]
         self._ledger.write(r.SidePlanned(now, id, run, base, tree, digest, shard_jobs, priority, edited))
-        listed = (name for job in self._ledger.job_sets.main.jobs for name in job.secrets)
-        secrets = {*listed, *self._state.secret_names}
-        aside = SideBuildRun(tuple(jobs or ()), side.purpose == "try", tuple(sorted(secrets)))
+        aside = SideBuildRun(tuple(jobs or ()), side.purpose == "try")
         self._ledger.effects.append(
             Dispatch(run, tree, len(shard_jobs), side.losses + 1, priority, is_hint=True, side_build=aside)
         )

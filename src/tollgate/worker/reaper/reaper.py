@@ -38,8 +38,8 @@ from tollgate.worker.reaper.open_watch import OpenWatch
 from tollgate.worker.reaper.signal_watch import SignalWatch
 
 # The worker sends these. WAIT is followed by JSON: the host's lock, whether the job must be alone, and the
-# lease. RUN comes after GO, with descriptors: a pipe with the job as JSON, and its output. DONE ends the
-# turn, once the worker has deleted what the job left.
+# lease. RUN comes after GO, with descriptors: a pipe with the job as JSON, its output, and a socket for
+# `send_files`. DONE ends the turn, once the worker has deleted what the job left.
 WAIT, RUN, ALIVE, KILL, DONE = b"w", b"r", b"a", b"k", b"d"
 # The worker sends this while the job runs. It is followed by a `SocketMount` as JSON.
 MOUNT_SOCKET = b"m"
@@ -122,7 +122,7 @@ class Worker:
             raise SystemExit
         if self.line.fileno() not in ready:
             return None, []
-        message, descriptors, _, _ = socket.recv_fds(self.line, MESSAGE_BYTES, 2)
+        message, descriptors, _, _ = socket.recv_fds(self.line, MESSAGE_BYTES, 3)
         if not message:
             raise SystemExit
         return message, descriptors
@@ -293,14 +293,31 @@ def is_ready(network: Network | None, output: int) -> bool:
     return not why
 
 
+def send_files(init: int, line: socket.socket) -> bool:
+    """Gives the worker the sandbox's root, and its namespace, without which the mounts end with the job."""
+    with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+        held = []
+        for name in ("root", "ns/mnt"):
+            held.append(os.open(f"/proc/{init}/{name}", os.O_RDONLY))
+            stack.callback(os.close, held[-1])
+        return bool(socket.send_fds(line, [b"f"], held))
+    return False
+
+
 def run(
-    worker: Worker, outsiders: SignalWatch, afterwards: contextlib.ExitStack, job_spec: int, output: int
+    worker: Worker,
+    outsiders: SignalWatch,
+    afterwards: contextlib.ExitStack,
+    job_spec: int,
+    output: int,
+    files_line: int,
 ) -> bytes:
     """The caller closes `afterwards` once it has sent the outcome, since a watch is slow to end."""
     line, its_input = line_to_init()
     with line, os.fdopen(job_spec, "rb") as file, contextlib.ExitStack() as stack:
         given = json.load(file)
         stack.callback(os.close, output)
+        to_worker = stack.enter_context(socket.socket(fileno=files_line))
         if opens := given["watched"] and OpenWatch(given["watched"]):
             afterwards.callback(opens.close)
         job = start(given, its_input, output, needs_sentinel=not outsiders.is_available)
@@ -316,6 +333,8 @@ def run(
                     with marking(given["mark"]):
                         network = Network(init, given["account"], given["only_ports"])
                 if not (set_up_sandbox(init, given["steps"], output) and is_ready(network, output)):
+                    return NOT_STARTED
+                if not send_files(init, to_worker):
                     return NOT_STARTED
                 with contextlib.suppress(ConnectionError):
                     line.send(b"\n")

@@ -1,4 +1,4 @@
-"""Keeps from a try what other jobs get: secrets, listed paths, and the machine's services.
+"""Keeps from a try what other jobs get: variables, secrets, listed paths, and the machine's services.
 
 Each rule only takes away. So a leader can give a try nothing that the worker would not give any job.
 """
@@ -8,63 +8,73 @@ from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from tollgate.base.config import Job
-from tollgate.protocol.messages import Confinement
-from tollgate.runtime.logins import login_secrets
+from tollgate.protocol.messages import Confinement, NamedSecrets
 from tollgate.worker.sandbox.mounts import Access, Mounts
-from tollgate.worker.secrets.files import files_of_secrets, is_within
-from tollgate.worker.secrets.variables import SHORTEST_SECRET, assignments_in, is_secret
+from tollgate.worker.secrets.files import files_of_secrets, is_public, is_the_systems, is_within
+from tollgate.worker.secrets.variables import SHORTEST_SECRET, assignments_in, is_secret, passwords_in_command
 
 # Services keep their sockets there, and container engines their secrets.
 RUN = Path("/run")
 DEVICES = Path("/dev")
 NAME_SERVERS = Path("/etc/resolv.conf")
+# A try gets these, and those that the operator names. Each holds only paths, a name or a locale. Proxies,
+# registries and tools' options are left out, since they may hold a login.
+# See journal/allow-list-for-tries.md.
+TOOLCHAIN_VARIABLES = frozenset(
+    (
+        *("PATH", "HOME", "USER", "LOGNAME", "SHELL", "TERM", "TZ", "TMPDIR", "CI", "TOLLGATE_GATE"),
+        *("LANG", "LANGUAGE", "LC_ALL", "LC_CTYPE", "XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_DATA_HOME"),
+        *("SSL_CERT_FILE", "SSL_CERT_DIR", "CURL_CA_BUNDLE", "REQUESTS_CA_BUNDLE", "NODE_EXTRA_CA_CERTS"),
+        *("CC", "CXX", "LD_LIBRARY_PATH", "PKG_CONFIG_PATH", "DOTNET_ROOT", "GEM_HOME", "GEM_PATH"),
+        *("PYTHONPATH", "VIRTUAL_ENV", "CONDA_PREFIX", "PYENV_ROOT", "NODE_PATH", "NVM_DIR", "PNPM_HOME"),
+        *("JAVA_HOME", "GRADLE_USER_HOME", "ANDROID_HOME", "CARGO_HOME", "RUSTUP_HOME"),
+        *("GOROOT", "GOPATH", "GOCACHE", "GOMODCACHE"),
+    )
+)
 
 
 class Confined:
     """What one job of a try is denied. `shown` are the paths that the worker lists for all others."""
 
-    def __init__(self, confinement: Confinement, job: Job, shown: Iterable[Path]) -> None:
+    def __init__(
+        self, confinement: Confinement, job: Job, secrets: NamedSecrets, shown: Iterable[Path]
+    ) -> None:
         self._named, self._job, self.ports = confinement, job, confinement.ports
-        self._is_public = confinement.is_command_public
-        self._listed = {*confinement.listed, *job.secrets}
+        self._secrets = secrets.with_those_of(job)
+        self._allowed = TOOLCHAIN_VARIABLES.difference(self._secrets.listed).union(confinement.variables)
         self._for_others = [Path(os.path.realpath(path)) for path in shown]
         self.shown = [path for path in map(Path, confinement.show) if is_within(path, self._for_others)]
 
     @property
     def refusal(self) -> str | None:
         """A shell would hand the value to the code under test, whatever the worker withholds."""
-        for name, value in () if self._is_public else assignments_in(self._job.command):
-            if self._is_withheld(name, value) and len(value) >= SHORTEST_SECRET:
+        command = "" if self._named.is_command_public else self._job.command
+        for name, value in assignments_in(command):
+            if name in self._named.variables:
+                command = command.replace(value, "")
+            elif is_secret(name, self._secrets.listed) and len(value) >= SHORTEST_SECRET:
                 return (
                     f"the command of job {self._job.name} spells out the secret {name}, which a try must not"
                     " get: give it to the workers as a variable, or name it in tries.secrets"
                 )
-        if not self._is_public and _has_login(self._without_named(self._job.command)):
+        if passwords_in_command(command):
             return (
-                f"the command of job {self._job.name} has a URL with a password, which a try must not get:"
+                f"the command of job {self._job.name} spells out a password, which a try must not get:"
                 " give it to the workers as a variable"
             )
         return None
 
-    def _without_named(self, command: str) -> str:
-        for name, value in assignments_in(command):
-            command = command.replace(value, "") if name in self._named.secrets else command
-        return command
-
     def notes(self, variables: Mapping[str, str]) -> Iterator[str]:
         """Yields lines for the top of the job's log, since a job that lacks something seldom says so."""
         if withheld := sorted(variables.keys() - self.environment(variables).keys()):
-            yield f"a try does not get the secret variables {', '.join(withheld)}"
+            yield f"a try does not get these variables, unless [tries] names them: {', '.join(withheld)}"
         if hidden := [str(path) for path in self._for_others if not is_within(path, self.shown)]:
             yield f"a try does not get the listed paths {', '.join(hidden)}"
         for path in {*map(Path, self._named.show)}.difference(self.shown):
             yield f"tries.show names {path}, but this worker does not list that for any job"
 
     def environment(self, variables: Mapping[str, str]) -> dict[str, str]:
-        return {name: value for name, value in variables.items() if not self._is_withheld(name, value)}
-
-    def _is_withheld(self, name: str, value: str) -> bool:
-        return name not in self._named.secrets and (is_secret(name, self._listed) or _has_login(value))
+        return {name: value for name, value in variables.items() if name in self._allowed}
 
     def sockets(self, found: Iterable[Path]) -> set[Path]:
         """Returns the sockets that the try may reach."""
@@ -82,12 +92,17 @@ class Confined:
         mounts.disconnect(found - self.sockets(found))
 
     def withhold_secret_files(self, mounts: Mounts) -> None:
-        variables = {name: value for name, value in os.environ.items() if name not in self._named.secrets}
-        files = files_of_secrets(self._job, variables, self._listed)
-        named = (Path(os.environ.get(name, "")) for name in self._named.secrets)
+        """A variable with any name may name a file of secrets, so the file goes with its variable."""
+        withheld = {name: value for name, value in os.environ.items() if name not in self._named.variables}
+        files = files_of_secrets(self._secrets, withheld)
+        in_use = {*self.environment(os.environ).values(), *self._job.command.split()}
+        files |= {Path(value) for value in {*withheld.values()} - in_use if _is_private_file(value)}
+        named = (Path(os.environ.get(name, "")) for name in self._named.variables)
         allowed = [path for path in named if path.is_absolute()]
         mounts.allow(Access.SCRATCH, (f for f in files if f.is_absolute() and not is_within(f, allowed)))
 
 
-def _has_login(text: str) -> bool:
-    return any(any(login_secrets(word)) for word in text.split())
+def _is_private_file(name: str) -> bool:
+    """Any job may need a program, a library, or the system's settings."""
+    real = Path(os.path.realpath(name))
+    return os.path.isfile(name) and not (is_public(real) or is_the_systems(real))  # noqa: PTH113

@@ -26,7 +26,7 @@ from tollgate.base.config_file import load_config
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE, Tenant
 from tollgate.packs.faults import MachineFault
-from tollgate.protocol.messages import Confinement
+from tollgate.protocol.messages import Confinement, NamedSecrets
 from tollgate.runtime.logins import login_secrets
 from tollgate.runtime.private_paths import (
     declare_private,
@@ -167,9 +167,9 @@ class Sandbox:
         other._gate, other._tenant, other._dir = gate, tenant, dir.resolve()
         return other
 
-    def for_try(self, confinement: Confinement, job: Job) -> "Sandbox":
+    def for_try(self, confinement: Confinement, job: Job, secrets: NamedSecrets) -> "Sandbox":
         other = copy.copy(self)
-        other.confined = Confined(confinement, job, self._isolation.shown)
+        other.confined = Confined(confinement, job, secrets, self._isolation.shown)
         return other
 
     def declare(self) -> None:

@@ -1,10 +1,12 @@
 """Masks credentials in what a job prints, before any of it leaves the worker.
 
-`Mask` passes the output through three filters, in this order:
+`Mask` passes the output through four filters, in this order:
 
 1. `PrintedSecrets` hides what the output itself marks as secret, which the worker may never have seen.
 2. `WrappedSecrets` hides known secrets in base64 that is broken into lines, as OpenSSL and MIME write it.
-3. `KnownSecrets` hides the rest. A job can make them many thousands, so few are searched for at a time.
+3. `KnownSecrets` hides the rest, however they are escaped. A job can make them many thousands, so few are
+   searched for at a time.
+4. `ShortenedSecrets` hides the ends of a secret whose middle a tool has left out.
 """
 
 import bisect
@@ -15,17 +17,19 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-from tollgate.base.config import Job
 from tollgate.base.errors import SIGNED_LINK
+from tollgate.protocol.messages import NamedSecrets
 from tollgate.runtime.logins import SHORTEST_TOKEN
-from tollgate.worker.secrets.files import TracedFiles, secrets_in_files
+from tollgate.worker.secrets.escapes import Reading, readings_of, start_of_unfinished_escape
+from tollgate.worker.secrets.files import secrets_in
+from tollgate.worker.secrets.job_files import JobFiles
 from tollgate.worker.secrets.variables import (
     SHORTEST_SECRET,
-    assignments_in,
     is_secret,
     secrets_among,
     secrets_set_by,
 )
+from tollgate.worker.secrets.watched_files import WatchedFiles
 
 MASK = b"***"
 MOST_HELD_BYTES, LONGEST_LABEL_BYTES = 2**16, 100
@@ -41,6 +45,8 @@ _LABEL = re.compile(
     # With no space, the end of a path is a module and its task, as in `:user-authorization:test`.
     + rb"|(?i:(?<![:/-])(?:%s)?authorization)%s:(?=\w)" % (_START_OF_HEADER, _COLOURS)
     + rb"|Authorization%s:(?=\w)|(?i:authorization:(?=(?:bearer|basic|token) ))" % _COLOURS
+    # The servers of OAuth and of AWS send their tokens in these fields.
+    + rb"""|(?i:(?:access|refresh|id|session|client)_?token|secret_?access_?key|client_secret)["']: ?"""
     + rb"|(?P<key>BEGIN [A-Z ]{0,20}PRIVATE KEY(?: BLOCK)?-----))"
 )
 _START_OF_LABEL = re.compile(
@@ -63,6 +69,11 @@ _QUOTED = re.compile(rb"""(?:'((?>(?:[^'\n]|'\\'')*))'|"((?>(?:[^"\\\n]|\\.)*))"
 _QUOTED_BY_BASH = re.compile(rb"'((?>(?:[^']|'\\'')*))(?:'(?!\S)|\Z)")
 # After a value, this shows that none of it is still to come.
 _ANOTHER_LINE = re.compile(rb"\n\s*+[^\n]++\n")
+# Dash quotes nothing, so a value's further lines look like output. They are none if no command follows the
+# assignment, as when it has one word, or begins as JSON, YAML or a file of settings does.
+_NO_COMMAND = re.compile(rb"(?:\S*+\r?|(?:[{\[\"#-]|\S+[:,] |\S+ =)[^\n]*+)(?=\n)")
+MOST_FURTHER_LINES = 30
+_FURTHER_LINES = re.compile(rb"(?:\n(?!\++ )[^\n]*+){0,%d}+" % MOST_FURTHER_LINES)
 
 # So many searches cost less than listing the pieces of the output.
 FEW = 50
@@ -90,7 +101,18 @@ _LOGIN = re.compile(
 _SIGNED_LINK = re.compile(SIGNED_LINK.pattern.encode())
 # Such as `postgres`, the password of many a test database.
 _ORDINARY_WORD = re.compile(rb"[A-Za-z_]{,15}|.{,%d}" % (SHORTEST_SECRET - 1))
-_URL_PART = re.compile(rb"[:?&\\]")
+# Their issuers begin these alike, so that they can be found. The last is a JSON Web Token.
+_MARK = rb"gh[pousr]_|github_pat_|glpat-|xox[abprs]-|npm_(?![a-z]+_)|pypi-AgE|hv[sb]\."
+_MARKED_TOKEN = re.compile(
+    rb"(?<![\w-])(?:(?:%s)(?=[a-z_-]*[A-Z0-9])[\w-]{20,}|eyJ[\w-]{10,}+\.eyJ[\w-]++\.[\w-]++)" % _MARK
+)
+_URL_PART = re.compile(rb"[:;?&\\]|(?<![\w-])(?:gh[pousr]|github|glpat|xox|npm|pypi|hv[sb]|eyJ)")
+_CONNECTIONS_PASSWORD = re.compile(rb"""(?i)(;(?:password|pwd|(?:account|sharedaccess)key)=)[^\s;]+""")
+
+_ELLIPSIS = re.compile(rb"(?<!\.)\.\.\.(?!\.)")
+LONGEST_END_BYTES, MOST_SHORTENED, MOST_WITH_ONE_END = 200, 10_000, 20
+
+_Span = tuple[int, int]
 
 
 class _Value(NamedTuple):
@@ -100,13 +122,26 @@ class _Value(NamedTuple):
     end: int
     # The variable, if `set -x` printed it.
     traced: str | None
+    # More of it may still come.
+    is_open: bool = False
 
 
 def _is_whole(value: _Value, data: bytes) -> bool:
+    if value.is_open:
+        return False
     if data.find(b"PRIVATE KEY", value.label, value.end) < 0:
         line_end = data.find(b"\n", value.end)
         return line_end >= 0 and bool(_ANOTHER_LINE.match(data, line_end))
     return data.startswith(b"-----END", value.end) or len(data) > value.end + 2 * LONGEST_GAP_BYTES
+
+
+def _with_further_lines(value: _Value, data: bytes) -> _Value:
+    """They count only if the trace soon goes on. Otherwise it has been turned off, and they are output."""
+    lines = _FURTHER_LINES.match(data, value.end)
+    assert lines, "it matches nothing too"
+    if lines.end() == len(data):
+        return value._replace(is_open=True)
+    return value._replace(end=lines.end()) if data.startswith(b"\n+", lines.end()) else value
 
 
 class PrintedSecrets:
@@ -157,12 +192,15 @@ class PrintedSecrets:
             quoted = (is_word and _QUOTED_BY_BASH.match(data, end)) or _QUOTED.match(data, end)
             value = quoted or (_PEM if label["key"] else _BARE).match(data, end)
             assert value, "both patterns match nothing too"
-            yield _Value(line if traced else label.start(), *value.span(value.lastindex or 0), traced)
-            end = value.end()
+            found = _Value(line if traced else label.start(), *value.span(value.lastindex or 0), traced)
+            if traced and name.isupper() and not quoted and _NO_COMMAND.match(data, end):
+                found = _with_further_lines(found, data)
+            yield found
+            end = max(value.end(), found.end)
 
     def _hide(self, data: bytes, values: Iterable[_Value]) -> bytes:
         parts, shown = [], 0
-        for _, start, end, traced in values:
+        for _, start, end, traced, _ in values:
             text = os.fsdecode(data[start:end]).replace(r"'\''", "'")
             if traced:
                 self._learn(traced, text)
@@ -246,19 +284,46 @@ class KnownSecrets:
         return sorted(found, key=len, reverse=True)
 
     def hide(self, data: bytes) -> bytes:
-        for secret in self.candidates(data):
-            data = data.replace(secret, MASK)
-        return data
+        return _masked(data, self.spans(readings_of(data)))
+
+    def spans(self, readings: Iterable[Reading]) -> list[_Span]:
+        """Returns where the secrets are in the data, in order and with no overlap."""
+        return _joined(
+            (reading.in_data(start), reading.in_data(start + len(secret)))
+            for reading in readings
+            for secret in self.candidates(reading.text)
+            for start in _places_of(secret, reading.text)
+        )
 
     def start_of_last(self, data: bytes) -> int:
-        """Where a secret may start at the end of `data`, or else the end. It is never inside a whole one."""
-        secrets, last = self.candidates(data), range(max(len(data) - PIECE_BYTES, 0), len(data))
+        """Where a secret may start at the end of `data`, or else the end."""
+        last = range(max(len(data) - PIECE_BYTES, 0), len(data))
         cut = next((start for start in last if data[start:] in self._beginnings), len(data))
-        cut = min([cut, *(_start_of_part(secret, data) for secret in secrets)])
-        for secret in secrets:
-            start = data.find(secret, max(cut - len(secret) + 1, 0), cut + len(secret) - 1)
-            cut = start if start >= 0 else cut
-        return cut
+        return min([cut, *(_start_of_part(secret, data) for secret in self.candidates(data))])
+
+
+def _places_of(secret: bytes, data: bytes) -> Iterator[int]:
+    start = -len(secret)
+    while (start := data.find(secret, start + len(secret))) >= 0:
+        yield start
+
+
+def _joined(spans: Iterable[_Span]) -> list[_Span]:
+    joined: list[_Span] = []
+    for start, end in sorted(spans):
+        if joined and start < joined[-1][1]:
+            joined[-1] = joined[-1][0], max(end, joined[-1][1])
+        else:
+            joined.append((start, end))
+    return joined
+
+
+def _masked(data: bytes, spans: Iterable[_Span]) -> bytes:
+    parts, shown = [], 0
+    for start, end in spans:
+        parts += [data[shown:start], MASK]
+        shown = end
+    return b"".join([*parts, data[shown:]])
 
 
 def _pieces(data: bytes) -> set[int]:
@@ -304,6 +369,68 @@ class WrappedSecrets:
         return block[0] if joined == by_line else joined
 
 
+class _Ends:
+    """The beginnings of secrets, by their first bytes."""
+
+    def __init__(self) -> None:
+        self._by_start: dict[bytes, set[bytes]] = {}
+
+    def __len__(self) -> int:
+        return len(self._by_start)
+
+    def add(self, secret: bytes) -> None:
+        if len(alike := self._by_start.setdefault(secret[:SHORTEST_SECRET], set())) < MOST_WITH_ONE_END:
+            alike.add(secret[:LONGEST_END_BYTES])
+
+    def hide_last(self, data: bytes) -> bytes:
+        for start in range(max(len(data) - LONGEST_END_BYTES, 0), len(data) - SHORTEST_SECRET + 1):
+            alike = self._by_start.get(data[start : start + SHORTEST_SECRET])
+            if alike and any(each.startswith(data[start:]) for each in alike):
+                return data[:start] + MASK
+        return data
+
+
+class ShortenedSecrets:
+    """Hides a secret's beginning before three dots, and its end after them, as pytest prints a long value.
+
+    It must know only secrets that the job has, or a job could find another's out, guess by guess.
+    """
+
+    def __init__(self) -> None:
+        self._beginnings, self._ends = _Ends(), _Ends()
+        self._held = b""
+
+    def add(self, secrets: Iterable[bytes]) -> None:
+        for secret in secrets:
+            if len(secret) > 2 * SHORTEST_SECRET and len(self._ends) < MOST_SHORTENED:
+                self._beginnings.add(secret)
+                self._ends.add(secret[::-1])
+
+    def feed(self, chunk: bytes) -> bytes:
+        """Returns as much as is safe to show."""
+        if not self._ends:
+            return chunk
+        data = self._held + chunk
+        cut = _start_of_last_word(data)
+        # A row of dots shows how far the tests are.
+        cut = len(data) if b"...." in data[cut:] or len(data) - cut >= LONGEST_URL_BYTES else cut
+        self._held = data[cut:]
+        return self.hide(data[:cut])
+
+    def end(self) -> bytes:
+        held, self._held = self._held, b""
+        return self.hide(held)
+
+    def hide(self, data: bytes) -> bytes:
+        parts = _ELLIPSIS.split(data)
+        for after in range(1, len(parts)):
+            if parts[after - 1][-1:].strip():
+                parts[after - 1] = self._beginnings.hide_last(parts[after - 1])
+            if parts[after][:1].strip():
+                parts[after] = self._ends.hide_last(parts[after][::-1])[::-1]
+        return b"...".join(parts)
+
+
 class Mask:
     """Masks one stream. A credential may be split between chunks, so what may begin one is held back."""
 
@@ -311,67 +438,84 @@ class Mask:
         """`start` is the job's first folder."""
         self._secrets = KnownSecrets()
         self._printed = PrintedSecrets(self._learn_traced)
-        self._files = TracedFiles(start)
+        self._files = WatchedFiles(start)
         self._wrapped = WrappedSecrets(self._secrets.hide)
+        self._shortened = ShortenedSecrets()
         self._held = b""
         self._learn(secret for secret in secrets if len(secret) >= SHORTEST_SECRET)
         self._most = len(self._secrets) + MOST_FORMS
 
-    def cover(self, job: Job, variables: Mapping[str, str]) -> None:
-        """Masks the job's own secrets too."""
-        self._printed.listed = job.secrets
-        self._learn([*secrets_among(variables, job.secrets), *secrets_set_by(job.command, job.secrets)])
-        self._learn(secrets_in_files(job, variables))
-        self._files.note([*variables.items(), *assignments_in(job.command)])
+    def cover(self, named: NamedSecrets, variables: Mapping[str, str]) -> None:
+        """Masks the secrets of the gate's jobs too."""
+        self._printed.listed = named.listed
+        self._learn(secrets_among(variables, named.listed))
+        self._learn(secret for each in named.commands for secret in secrets_set_by(each, named.listed))
+        self._files.watch(named, variables)
+        for text, _ in self._files.texts_after(b""):
+            self._learn(secrets_in(text))
         self._most = len(self._secrets) + MOST_FORMS
+
+    def follow(self, files: JobFiles, environment: Mapping[str, str]) -> None:
+        """The job is about to start with those."""
+        self._files.follow(files)
+        self._learn(secrets_among(environment, self._printed.listed), is_given=True)
 
     def feed(self, chunk: bytes) -> bytes:
         """Returns as much as is safe to show."""
-        data = self._held + self._wrapped.feed(self._learn_files(self._printed.feed(chunk)))
-        cut = self._secrets.start_of_last(data)
-        data, unfinished = self._secrets.hide(data[:cut]), data[cut:]
+        self._learn_files(chunk)
+        data = self._held + self._wrapped.feed(self._printed.feed(chunk))
+        readings = [*readings_of(data[: start_of_unfinished_escape(data)])]
+        cut = min(each.in_data(self._secrets.start_of_last(each.text)) for each in readings)
+        spans = self._secrets.spans(readings)
+        for start, end in spans:
+            if start < cut < end:
+                cut = start if len(data) - start < MOST_HELD_BYTES else end
+        data, unfinished = _masked(data[:cut], (span for span in spans if span[1] <= cut)), data[cut:]
         if len(data) - _start_of_last_word(data) >= LONGEST_URL_BYTES:
             # This word is too long to hold back whole, and the cut may fall inside a URL.
             data = _without_logins(data)
         cut = _start_of_last_url(data)
         self._held = data[cut:] + unfinished
-        return _without_logins(data[:cut])
+        return self._shortened.feed(_without_logins(data[:cut]))
 
     def end(self) -> bytes:
-        last = self._learn_files(self._printed.end())
+        self._learn_files(b"\n")
+        last = self._printed.end()
         held, self._held = self._held + self._wrapped.feed(last) + self._wrapped.end(), b""
-        return _without_logins(self._secrets.hide(held))
+        return self._shortened.feed(_without_logins(self._secrets.hide(held))) + self._shortened.end()
 
     def name(self, test: str | None) -> str | None:
         """A test's name may quote its parameters. But `test_postgres` must stay a name that can be found."""
         data = (test or "").encode(errors="replace")
-        for secret in filter(data.__contains__, self._secrets.candidates(data)):
-            form = rb"(?<!\w)%s(?!\w)" if _ORDINARY_WORD.fullmatch(secret) else b"%s"
-            data = re.sub(form % re.escape(secret), MASK, data)
-        return test and _without_logins(data).decode(errors="replace")
+        spans = [span for span in self._secrets.spans(readings_of(data)) if not _is_in_a_word(data, *span)]
+        return test and self._shortened.hide(_without_logins(_masked(data, spans))).decode(errors="replace")
 
-    def _learn(self, secrets: Iterable[str]) -> None:
-        self._secrets.add(map(os.fsencode, secrets))
+    def _learn(self, secrets: Iterable[str], *, is_given: bool = False) -> None:
+        self._secrets.add(encoded := [*map(os.fsencode, secrets)])
+        self._shortened.add(encoded if is_given else ())
 
     def _learn_traced(self, name: str, value: str) -> None:
-        # Dash does not show where a value ends, so the mask may hide the next assignment too.
-        self._files.note(assignments_in(value))
         if len(self._secrets) < self._most:
-            self._learn(secrets_among({name: value}, self._printed.listed))
+            self._learn(secrets_among({name: value}, self._printed.listed), is_given=True)
 
-    def _learn_files(self, output: bytes) -> bytes:
-        files = self._files.secrets_after(output)
-        while len(self._secrets) < self._most and (secrets := next(files, None)):
-            self._learn(secrets)
-        return output
+    def _learn_files(self, output: bytes) -> None:
+        for text, is_given in self._files.texts_after(output):
+            if len(self._secrets) < self._most:
+                self._learn(secrets_in(text), is_given=is_given)
+
+
+def _is_in_a_word(data: bytes, start: int, end: int) -> bool:
+    around = data[max(start - 1, 0) : start] + data[end : end + 1]
+    return bool(_ORDINARY_WORD.fullmatch(data, start, end) and re.search(rb"\w", around))
 
 
 def _without_logins(data: bytes) -> bytes:
+    data = _CONNECTIONS_PASSWORD.sub(rb"\1" + MASK, _MARKED_TOKEN.sub(MASK, data))
     return _SIGNED_LINK.sub(rb"\1" + MASK, _LOGIN.sub(b"://" + MASK + b"@", data))
 
 
 def _start_of_last_url(data: bytes) -> int:
-    """Where an unfinished last word may be a URL, or else the end."""
+    """Where an unfinished last word may be a URL or a marked token, or else the end."""
     found = _URL_PART.search(data, _start_of_last_word(data))
     return found.start() if found else len(data)
 

@@ -2,12 +2,12 @@
 
 import base64
 import contextlib
-import json
 import os
 import re
+import shlex
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
-from urllib.parse import quote, quote_plus
+from urllib.parse import unquote
 
 from tollgate.base.config import CONFIG_FILE
 from tollgate.base.config_file import load_config
@@ -19,21 +19,24 @@ from tollgate.runtime.tokens import Tokens
 # Masking a shorter password would garble ordinary words. In a URL it is masked all the same.
 SHORTEST_SECRET = 6
 _SECRET_NAME = re.compile(
-    r"""(?:TOKEN|SECRETS?|PASSWORD|PASSWD|PASSPHRASE|CREDENTIALS?|WEBHOOK|(?:API|ACCESS|PRIVATE|SECRET)KEY
+    r"""(?:TOKEN|SECRETS?|PASSWORD|PASSWD|PASSPHRASE|CREDENTIALS?|WEBHOOK
+        | (?:API|ACCESS|ACCOUNT|PRIVATE|SECRET|SIGNING)(?:KEY|_?KEYS)
         | (?<![a-z])(?:KEY|PASS|PAT|PW|AUTH|AUTHORIZATION|CREDS|DSN) | _PWD)(?![a-z])""",
     re.VERBOSE | re.IGNORECASE,
 )
 # These say where a secret is, or how it is used.
 _ABOUT_A_SECRET = re.compile(r"_(?:FILE|PATH|DIR|SOCK|NAME|USER|USERNAME|TYPE|METHOD|MODE)$", re.IGNORECASE)
 _ASSIGNMENT = re.compile(r"""(?<![\w-])(\w+)=(?:'([^']*)'|"([^"$`]*)"|([^\s"'$`;&|()]+))""")
-# What encoders leave as it is in a URL: strict ones, Python's default, Java's and JavaScript's.
-_KEPT_IN_URLS = ("", "/", "*", "!'()*")
-# What they escape in JSON, though they need not: most nothing, PHP's, and Go's.
-_ESCAPED_IN_JSON: tuple[dict[int, str], ...] = (
-    {},
-    {ord("/"): r"\/"},
-    {code: rf"\u{code:04x}" for code in b"<>&"},
+_PASSWORD_FIELD = re.compile(
+    r"""(?:password|passwd|passphrase|secret|token|signature|(?<=[;&?])(?:sig|[ ]?pwd)|(?-i:Pwd)
+        | (?:api|access|account|private|secret)[_-]?key)[ ]?=[ ]?
+        (?!["']?[$`])(?:'((?:[^'\\]|\\.|'')*)'|"((?:[^"]|"")*)"|\{((?:[^}]|\}\})*)\}|(?=([^;\n]+)))""",
+    re.VERBOSE | re.IGNORECASE,
 )
+# As Go's driver for MySQL and Oracle's for Java take them.
+_BEFORE_A_HOST = re.compile(r"(?<![^\s=\"'])[\w.-]+:(\S+)@(?:tcp|unix)\(|jdbc:oracle:\w+:[\w.-]+/([^\s@]+)@")
+# A shorter form would turn up in any base64.
+SHORTEST_IN_BASE64 = 4
 
 # A shorter secret may be part of an ordinary word, so it counts only as a word of its own.
 SHORTEST_UNIQUE = 10
@@ -54,7 +57,7 @@ def is_anothers(name: str, value: str, tenant: Tenant) -> bool:
     """
     if not tenant.id or name in tenant.secrets:
         return name in tenant.withheld
-    return is_secret(name, tenant.withheld) or any(any(login_secrets(word)) for word in value.split())
+    return is_secret(name, tenant.withheld) or any(passwords_in(value))
 
 
 def secrets_among(variables: Mapping[str, str], listed: Collection[str]) -> Iterator[str]:
@@ -64,6 +67,30 @@ def secrets_among(variables: Mapping[str, str], listed: Collection[str]) -> Iter
             for line in filter(None, map(str.strip, value.splitlines())):
                 if len(line) >= SHORTEST_SECRET or (name in listed and line == value.strip()):
                     yield from _forms(line)
+        yield from _forms_of_long(passwords_in(value))
+
+
+def passwords_in(value: str) -> set[str]:
+    """Those of the URLs, connection strings and options in it."""
+    fields = set(map("".join, _BEFORE_A_HOST.findall(value)))
+    for *quoted, bare in _PASSWORD_FIELD.findall(value):
+        # Fields end at a semicolon, at a space, or in a URL at an ampersand.
+        ends = re.split(r"\s", bare)[0], re.split(r"[\s&\"']", bare)[0]
+        fields |= {*quoted, *ends, unquote(ends[1]), bare.strip() if ";" in value else ""}
+    logins = {secret for word in value.split() for secret in login_secrets(word) if secret}
+    return logins | {each for each in fields if len(each) >= SHORTEST_SECRET and not _is_a_path(each)}
+
+
+def _is_a_path(text: str) -> bool:
+    return text.startswith("/") and os.path.lexists(text)
+
+
+def passwords_in_command(command: str) -> set[str]:
+    try:
+        words = shlex.split(command)
+    except ValueError:
+        words = command.split()
+    return {password for word in words for password in passwords_in(word)}
 
 
 def assignments_in(command: str) -> list[tuple[str, str]]:
@@ -74,24 +101,29 @@ def assignments_in(command: str) -> list[tuple[str, str]]:
 def secrets_set_by(command: str, listed: Collection[str]) -> Iterator[str]:
     for name, value in assignments_in(command):
         yield from secrets_among({name: value}, listed)
+    yield from _forms_of_long(passwords_in_command(command))
+
+
+def _forms_of_long(passwords: Iterable[str]) -> Iterator[str]:
+    return (form for each in passwords if len(each) >= SHORTEST_SECRET for form in _forms(each))
 
 
 def _forms(secret: str) -> Iterator[str]:
-    """As it is, and as a shell, Python, JSON and a URL quote it."""
-    raw = os.fsencode(secret)
-    yield from (secret, secret.replace("'", r"'\''"), secret.replace("'", """'"'"'"""))
-    yield from (repr(secret)[1:-1], repr(raw)[2:-1])
-    for kept in _KEPT_IN_URLS:
-        for in_url in (quote(raw, kept), quote_plus(raw, kept)):
-            yield from (in_url, in_url.replace("~", "%7E"))
-    for in_json in (json.dumps(secret), json.dumps(secret, ensure_ascii=False)):
-        yield from (in_json[1:-1].translate(escapes) for escapes in _ESCAPED_IN_JSON)
+    """As it is, and in the forms that are more than an escape of single characters."""
+    yield from (
+        secret,
+        secret.replace("'", r"'\''"),
+        secret.replace("'", """'"'"'"""),
+        secret.replace(" ", "+"),
+    )
     # In base64, as in a login's header, a value has one of three forms, by the length of what precedes it.
-    for skipped in range(3):
-        whole_groups = raw[skipped : len(raw) - (len(raw) - skipped) % 3]
-        if len(whole_groups) >= SHORTEST_SECRET:
-            yield base64.b64encode(whole_groups).decode()
-            yield base64.urlsafe_b64encode(whole_groups).decode()
+    for before in range(3):
+        data = bytes(before) + os.fsencode(secret)
+        for encode in (base64.b64encode, base64.urlsafe_b64encode):
+            # Only these digits do not depend on what is around it.
+            digits = encode(data)[(0, 2, 3)[before] : len(data) * 4 // 3]
+            if len(digits) >= SHORTEST_IN_BASE64:
+                yield digits.decode()
 
 
 def gate_secrets(tokens_dir: Path) -> set[str]:

@@ -86,6 +86,7 @@ class JobProcess:
         job: Job,
         env: dict[str, str],
         output: int,
+        files_line: socket.socket,
         *,
         mark: int,
         watched: Path | None,
@@ -110,7 +111,7 @@ class JobProcess:
         # An environment may be larger than one message, and a file would need room on a disk.
         read_end, write_end = os.pipe()
         with os.fdopen(read_end, "rb"), contextlib.suppress(OSError):
-            socket.send_fds(self._reaper.line, [reaper.RUN], [read_end, output])
+            socket.send_fds(self._reaper.line, [reaper.RUN], [read_end, output, files_line.fileno()])
         loop = asyncio.get_running_loop()
         transport, _ = await loop.connect_write_pipe(asyncio.Protocol, for_transport(write_end, "w"))
         transport.write(json.dumps(job_spec).encode())

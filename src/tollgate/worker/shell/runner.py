@@ -25,6 +25,7 @@ from tollgate.worker.reaper.host_lock import HostLock
 from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, JobResult, LogSink, Runner
 from tollgate.worker.sandbox.own_folders import home_of
 from tollgate.worker.sandbox.sandbox import Launch, Sandbox
+from tollgate.worker.secrets.job_files import JobFiles
 from tollgate.worker.shell import quarantine, switches
 from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.presets import Pytest
@@ -250,9 +251,13 @@ class ShellRunner(Runner):
         ) as launch:
             for copy in launch.working_copies:
                 log(os.fsencode(f"[tollgate: in the working copy {copy}, the job finds its own tree]\n"))
-            return await self._run_job(launch, log, watch, stop)
+            job_files = JobFiles(launch.checkout, has_sandbox=bool(launch.steps))
+            async with contextlib.aclosing(job_files):
+                return await self._run_job(launch, job_files, log, watch, stop)
 
-    async def _run_job(self, launch: Launch, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
+    async def _run_job(
+        self, launch: Launch, job_files: JobFiles, log: LogSink, watch: FailureWatch, stop: asyncio.Event
+    ) -> bool:
         job = self._job
         assert job, "a job runs in its turn"
         # Test runners go by CI to refuse a stray `test.only` or a missing snapshot.
@@ -273,6 +278,7 @@ class ShellRunner(Runner):
             )
         if not self.assignment.job.selects_tests:
             first = await asyncio.to_thread(expire_go_results, files, command) + first
+        self.report_start(job_files, environment)
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
         if self.sandbox.user:
@@ -286,7 +292,16 @@ class ShellRunner(Runner):
                 pipe.callback(transport.close)
                 mark = _number_of(self.workspace.folder)
                 watched = None if declared_kinds(given.job) else self._made_root
-                await job.start(launch, first, given.job, environment, write_end, mark=mark, watched=watched)
+                await job.start(
+                    launch,
+                    first,
+                    given.job,
+                    environment,
+                    write_end,
+                    job_files.reapers_end,
+                    mark=mark,
+                    watched=watched,
+                )
             reading = asyncio.create_task(self._read(output, log, watch, stop))
             pipe.callback(reading.cancel)
             if launch.late_sockets:
