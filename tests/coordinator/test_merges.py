@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import re
 import subprocess
 import tempfile
 from collections import defaultdict
@@ -54,6 +55,11 @@ def has_blind_merge(git_dir, main: str, commit: str) -> bool:
     return False
 
 
+def lineage(state, candidate) -> list[str]:
+    """The commits that it adds to main, last first."""
+    return [state.changes[each.change].commit for each in state.lineage(candidate, state.root.depth)]
+
+
 @pytest.fixture
 def compared(monkeypatch):
     """For each merge of a candidate that could land: its tree, and git's."""
@@ -69,8 +75,7 @@ def compared(monkeypatch):
         set_main(self, main)
 
     def expect(self, candidate):
-        state = self._state
-        commits = [state.changes[each.change].commit for each in state.lineage(candidate, state.root.depth)]
+        state, commits = self._state, lineage(self._state, candidate)
         change, git_dir, main = state.changes[candidate.change], self._mirror.git_dir, self.main
         brought = run_git(git_dir, "rev-list", commits[0], "--not", main.history, *commits[1:]).split()
         is_approved = (set(change.covers) - landed[change.id]).issuperset(brought)
@@ -97,8 +102,13 @@ def compared(monkeypatch):
             self._mirror.git_dir,
             self.main,
         )
-        expected = expect(self, candidate)
+        expected, in_order = expect(self, candidate), lineage(self._state, candidate)[::-1]
         merged = await merge(self, onto, candidate)
+        if lost := re.match(r"commit (\w+) was squashed .* would drop some of the edits", candidate.note):
+            # Then main must have lost that commit's squash, and git must merge otherwise right after it.
+            in_turn = by_git(git_dir, main.commit, [*in_order[:-1], lost[1], in_order[-1]])
+            is_lost = lost[1] not in run_git(git_dir, "rev-list", main.history)
+            expected = None if is_lost and in_turn != expected else expected
         is_blind = "may have undone" in candidate.note and has_blind_merge(git_dir, main.commit, commits[0])
         if is_blind or "have been undone" in candidate.note:
             # Then a clone, which knows nothing of squashes, must merge it differently.
@@ -175,6 +185,25 @@ async def test_every_merge_is_gits_with_shared_commits_rewinds_and_sweeps(
     assert [pair for pair in compared if pair[0] != pair[1]] == []
     assert not await site.events("voided")
     assert "lost" not in {event["state"] for event in await site.events("build_ended")}
+
+
+async def test_a_change_that_undoes_part_of_a_lost_squash_is_refused_only_since_git_would_keep_that(
+    site, compared
+):
+    site.configure("repo", merge_method="squash")
+    host, state = site.host, (await site.elect()).leader.engine.state
+    await site.verdict((await site.approve(parent := host.change("draft"))).id)
+    host.set_main(host.first)
+    await until(lambda: state.main == host.first)
+    await site.ask(lambda service: service.pause("until it is queued"))
+    site.farm.held = True
+    child = await site.approve(host.commit(parent, {"src/draft.txt": None, "src/B.txt": "B"}))
+    host.set_main(host.commit(host.first, {"src/draft.txt": "draft\n"}))
+    await until(lambda: state.main == host.main)
+    site.farm.held = False
+    await site.ask(lambda service: service.resume())
+    assert "would drop some of the edits" in (await site.verdict(child.id)).verdict
+    assert compared[-1] == (None, None) and all(own == gits for own, gits in compared)
 
 
 async def test_a_change_undoes_a_commit_that_it_shares_with_one_ahead(site, compared):
