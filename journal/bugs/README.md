@@ -2,7 +2,7 @@
 
 Each entry says who found a bug, how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. It describes the code of its day, and some fixes have since been replaced. [Known issues](../../docs/reference/known-issues.md) lists the bugs that are still open.
 
-The numbers come from lists that outside, model-run testers made: 1 to 108 are bugs of 0.3.0, 109 to 135 of 0.4.0, 141 to 242 of 0.5.0, and 249 to 257 of 0.6.0, as is the second 235. A name that begins with `k` was known from the project's own records.
+The numbers come from lists that outside, model-run testers made: 1 to 108 are bugs of 0.3.0, 109 to 135 of 0.4.0, 141 to 242 of 0.5.0, and 249 to 257 of 0.6.0, as is the second 235, and 258 to 334 of 0.7.0. A name that begins with `k`, or with `n` and a number, was known from the project's own records.
 Any other was found while a release was being made, and its line names that release.
 
 A bug that touches several components is listed once, under the one in which you would first look for it.
@@ -500,6 +500,7 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 
 ## Upgrades
 
+- [new-renamed-field-under-one-protocol](new-renamed-field-under-one-protocol.md): A renamed field stopped a gate that was upgraded from 0.7.0 (0.8.0)
 Roll-backs and pools of mixed releases [ended with 0.7.0](../one-protocol.md).
 
 - [059-endings-before-upgrade](059-endings-before-upgrade.md): A take-over lost the endings from before an upgrade from 0.1.0
@@ -795,6 +796,9 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 
 ## The test suite
 
+- [n89-overturn-test-races-the-first-rebuild](n89-overturn-test-races-the-first-rebuild.md): A test of overturns raced the gate's first rebuild
+- [new-merge-test-lacks-a-rule](new-merge-test-lacks-a-rule.md): The comparison with git lacked one of the gate's rules (0.8.0)
+- [new-tests-that-race-or-hide](new-tests-that-race-or-hide.md): Three smaller faults of the tests (0.8.0)
 - [k62-k65-loosened-tests](k62-k65-loosened-tests.md): Tests that were loosened, that pass by their seeds, or that skip
 - [new-inner-pytest-deletes-old-runs](new-inner-pytest-deletes-old-runs.md): A test hung while its job deleted an earlier run of the suite (0.4.0)
 - [new-large-trees-failed-once](new-large-trees-failed-once.md): A test of large trees failed once (0.4.0)

@@ -34,8 +34,9 @@ class OldData:
         self.gate, self._landed = Gate(folder, project), project.main
         self.answers = json.loads((self.files / "answers.json").read_text())
         self.ids = {change["key"]: change["id"] for change in self.answers["changes"]}
-        # The changelog's first step.
-        edits = {"repo": {"url": str(project.origin)}, "jobs": {"sealed": True}}
+        # The first step of the upgrade to 0.7.0.
+        sealing = {"jobs": {"sealed": True}} if stored_format < 7 else {}
+        edits = {"repo": {"url": str(project.origin)}} | sealing
         self.config = load_config(self.files / "settings.toml", edits)
 
     def install(self, restored_from=None):

@@ -35,7 +35,7 @@ def with_another_prefix(record, verdict):
     return record
 
 
-@pytest.mark.parametrize("stored_format", range(1, 7))
+@pytest.mark.parametrize("stored_format", range(1, 8))
 def test_the_audit_catches_a_wrong_tree_or_prefix_in_what_an_old_release_wrote(
     tmp_path, request, stored_format
 ):
