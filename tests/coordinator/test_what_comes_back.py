@@ -27,7 +27,7 @@ STATE = {
     "from the pins and endings": "queue changes keys holders needed_by appeals unsaved saved_aftermaths",
     "from main, and the server's file": (
         "main root_id merge_method outside_push off_main off_main_at job selects_tests shows_every_file"
-        " job_rules job_sets secret_names awaits_sealing_choice"
+        " job_rules job_sets awaits_sealing_choice"
     ),
     "from the fence": (
         "landing confirmed_push forced_off quarantine pauses planned_pauses drained orders_index untraced"

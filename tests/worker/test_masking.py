@@ -97,6 +97,12 @@ def test_a_short_value_is_masked_only_if_the_operator_lists_it():
     assert shown_by_job(b"true 1234", variables, listed=("PIN", "UNSET", "MISSING")) == b"true ***"
 
 
+def test_a_secret_that_is_given_to_tries_is_masked_unless_it_is_a_mere_switch():
+    variables = {"STRIPE_SK": "made-up", "USE_TOKEN": "1"}
+    (mask := Mask()).cover(NamedSecrets(of_tries=(*variables, "UNSET")), variables)
+    assert mask.feed(b"made-up 1") + mask.end() == b"*** 1"
+
+
 def test_a_secret_is_masked_in_the_forms_that_programs_print():
     secret = """begin'and"then/é+end-of-it"""
     trace = subprocess.run(["bash", "-xc", ': "$0"', secret.replace("é", "")], capture_output=True).stderr

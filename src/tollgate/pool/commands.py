@@ -94,7 +94,7 @@ class CommandWriter:
         self.precautions = Precautions()
 
     def follow_jobs(self, digest: str, of_main: Config) -> None:
-        listed = NamedSecrets((*of_main.listed_secrets, *of_main.tries.secrets))
+        listed = NamedSecrets(of_main.listed_secrets, of_tries=of_main.tries.secrets)
         self._main = _Shards(digest, of_main, listed)
         self._limits.clear()
 

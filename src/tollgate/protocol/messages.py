@@ -42,11 +42,14 @@ class NamedSecrets(Struct, frozen=True, omit_defaults=True):
     # The variables that they list, and their commands, which may spell out secrets or name their files.
     listed: tuple[str, ...] = ()
     commands: tuple[str, ...] = ()
+    # Those of `tries.secrets`. One may be a mere switch, so it is masked only if it is long enough.
+    of_tries: tuple[str, ...] = ()
 
     def with_those_of(self, *jobs: Job) -> "NamedSecrets":
         return NamedSecrets(
             tuple(sorted({*self.listed, *(name for job in jobs for name in job.secrets)})),
             tuple(sorted({*self.commands, *(job.command for job in jobs)})),
+            self.of_tries,
         )
 
 

@@ -450,6 +450,8 @@ class Mask:
         self._printed.listed = named.listed
         self._learn(secrets_among(variables, named.listed))
         self._learn(secret for each in named.commands for secret in secrets_set_by(each, named.listed))
+        for name in variables.keys() & named.of_tries:
+            self._learn(secrets_among({"SECRET": variables[name]}, ()))
         self._files.watch(named, variables)
         for text, _ in self._files.texts_after(b""):
             self._learn(secrets_in(text))
