@@ -5,6 +5,7 @@ carry on, and no command starts two tries. It sets no status, since a forge migh
 """
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Iterable
 
@@ -78,6 +79,8 @@ class TryCommands:
         self._known_endings: set[int] | None = None
         # A reading may be older than these markers' comments.
         self._written: dict[tuple[int, str], None] = {}
+        # By pull request, the commands whose comment waits for room in the forge's limits.
+        self._put_off: dict[int, set[str]] = {}
 
     def note(self, pull: Pull) -> None:
         """Takes each reading. The answers come apart from the queue's, so that no try holds those up."""
@@ -99,12 +102,10 @@ class TryCommands:
             while self._read:
                 pull = self._read.pop(next(iter(self._read)))
                 self.unsettled.add(pull.number)
-                with self._troubles.noting(f"the tries of #{pull.number}"):
-                    try:
-                        await self._serve(pull)
-                    except Deferred:
-                        continue
-                    self.unsettled.discard(pull.number)
+                with self._troubles.noting(f"the tries of #{pull.number}"), contextlib.suppress(Deferred):
+                    await self._serve(pull)
+                    if pull.number not in self._put_off:
+                        self.unsettled.discard(pull.number)
 
     async def _serve(self, pull: Pull) -> None:
         tries, standing = await self._service.of_pull(pull.number), self._forge.standing
@@ -113,8 +114,13 @@ class TryCommands:
         commands = [each for each in pull.events if is_try(each) and each.at >= since and is_ours]
         commands = [each for each in commands if self._terms.key(pull, each) not in tries]
         unanswered = [each for each in commands if not self._has_said(pull, each.id, "ended")]
-        mergers = await self._mergers(pull, unanswered[-MOST_ANSWERED:])
-        for command in unanswered[-MOST_ANSWERED:]:
+        # Those that only wait for their comment take the last places, so no number of them holds up another.
+        put_off = self._put_off.pop(pull.number, set())
+        chosen = sorted(unanswered, key=lambda each: each.id not in put_off)[-MOST_ANSWERED:]
+        if waiting := {each.id for each in unanswered if each.id in put_off and each not in chosen}:
+            self._put_off[pull.number] = waiting
+        mergers = await self._mergers(pull, chosen)
+        for command in sorted(chosen, key=unanswered.index):
             await self._answer(pull, command, mergers, tries)
         for key, view in tries.items():
             if view.state in ("waiting", "running") and pull.state != "open":
@@ -184,7 +190,11 @@ class TryCommands:
         if self._has_said(pull, command, news):
             return
         marker = try_marker(command, news)
-        await self._forge.comment(pull.number, f"{marker}\n\n{text}", minor=minor or news == "began")
+        try:
+            await self._forge.comment(pull.number, f"{marker}\n\n{text}", minor=minor or news == "began")
+        except Deferred:
+            self._put_off.setdefault(pull.number, set()).add(command)
+            return
         self._written[pull.number, marker] = None
         if len(self._written) > MOST_REMEMBERED:
             del self._written[next(iter(self._written))]

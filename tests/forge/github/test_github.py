@@ -252,6 +252,22 @@ def test_when_the_quota_is_short_progress_gives_way_and_verdicts_do_not(team):
     broken.is_told("**Failed.**")
 
 
+def test_when_the_quota_is_short_no_refusal_that_must_wait_holds_up_a_try(team):
+    pull = team.open("tried")
+    seconds_pass()
+    team.server.limits.spend("core", team.server.limits.quota // 2)
+    warm = team.open("warm")
+    warm.review()
+    team.gate.release()
+    warm.merged()
+    for who in (team.reader, team.reviewer, *[team.reader] * 12):
+        pull.say("/try", who)
+    pull.is_told("**The try passed.**")
+    pull.say("/try", team.reviewer)
+    until(lambda: len(pull.texts()) == 2)
+    assert all("**The try passed.**" in each for each in pull.texts())
+
+
 def test_a_writer_who_deletes_the_gates_refs_costs_no_promise(team):
     pulls = [team.open(f"kept-{number}") for number in range(3)]
     for pull in pulls:
