@@ -17,6 +17,7 @@ from tollgate.base.errors import Unavailable
 from tollgate.coordinator.storage.identity import Identity
 from tollgate.git.origin.origin import Fenced
 from tollgate.local.ports import reserve_url
+from tollgate.runtime.tokens import Caller
 
 
 async def until_refused(site):
@@ -170,6 +171,25 @@ async def test_a_gate_that_is_taken_over_while_it_runs_stops_and_does_not_take_t
     assert isinstance(old.task.exception(), Fenced)
     await site.elect(above_epoch=100)
     await until_refused(site)
+
+
+async def test_the_repeat_of_a_take_over_does_not_take_the_branch_a_second_time(site, other):
+    await site.elect()
+    await site.paused()
+    await site.approve(site.host.change("A"))
+    await other.elect()
+    await until_refused(other)
+    repeat = Caller("", "admin", first_seen=other.current.leader.engine.mark.index + 0.5)
+    await take_over(other)
+    assert not (await other.ask(lambda service: service.take_over(repeat))).other_gate
+
+    await site.elect(above_epoch=100)
+    await until_refused(site)
+    await site.ask(lambda service: service.take_over())
+    await other.elect(above_epoch=200)
+    await until_refused(other)
+    with pytest.raises(Unavailable, match="tollgate take-over"):
+        await other.current.service.take_over(repeat)
 
 
 @pytest.mark.parametrize("moment", ["before push pin", "after push pin"])

@@ -153,6 +153,26 @@ def test_one_sign_in_serves_every_gate_even_if_the_default_one_is_stopped(gate, 
     assert gate.json("status", "--gate", "v2")["pauses"] == []
 
 
+def test_a_promotion_that_a_proxy_sends_twice_passes_no_later_one(gate, page):
+    api = gate.up("--workers", 1)
+    gate.hold()
+    _, own, later = (api.approve(gate.project.branch(name)) for name in "abc")
+    copies = []
+
+    def send_twice(route):
+        if route.request.headers["tollgate-seen"] != "0" and not copies:
+            copies.append(route.fetch().status)
+            gate.cli("promote", later)
+        route.continue_()
+
+    page.route("**/promote", send_twice)
+    page.goto(f"{api.urls[0]}/#/changes/{own}?token={api.token}")
+    press(page.locator("main"), "Promote")
+    press(page.get_by_role("dialog"), "Promote")
+    expect(page.get_by_role("alert")).to_contain_text(f"has promoted change {later}")
+    assert (copies, api.change(later)["position"]) == ([200], 1)
+
+
 def test_a_retry_that_a_proxy_holds_back_undoes_no_later_withdrawal(gate, page):
     api = gate.up("--workers", 1)
     gate.hold()

@@ -53,4 +53,7 @@ async def test_a_proxy_may_rewrite_the_host_of_a_page_that_sends_what_no_other_s
     async with TestClient(TestServer(app), headers={"Origin": "http://proxy"}) as client:
         assert (await client.post("/v1/pause", headers={"Tollgate-Own-Page": "1"})).ok
         asked = await client.options("/v1/pause", headers={"Access-Control-Request-Method": "GET"})
-        assert asked.headers["Access-Control-Allow-Headers"] == "Authorization, Tollgate-Seen"
+        assert (
+            asked.headers["Access-Control-Allow-Headers"]
+            == "Authorization, Tollgate-Seen, Tollgate-First-Seen"
+        )

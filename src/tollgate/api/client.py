@@ -16,6 +16,10 @@ from tollgate.runtime.net import client_session
 
 # An event that the sender of a request knew of, and the status if that is too old to act on.
 SEEN_HEADER = "Tollgate-Seen"
+# A repeat has this too: the date of its first copy, which may have been carried out.
+FIRST_SEEN_HEADER = "Tollgate-First-Seen"
+# It is older than every order, so the gate only answers it with a date.
+NO_DATE = "0"
 # A field of a 503. The order is in force, and its confirmation only waits for a push that is under way.
 BEHIND_A_PUSH = "behind_a_push"
 
@@ -112,7 +116,7 @@ class Client:
         self.urls = [url.rstrip("/") for url in urls]
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         if dates_requests:
-            self._headers[SEEN_HEADER] = "0"
+            self._headers[SEEN_HEADER] = NO_DATE
         self._patience = patience
         self._session = client_session(tls_ca)
         self._under_way = asyncio.Semaphore(MOST_REQUESTS)
@@ -160,9 +164,12 @@ class Client:
         deadline, last_turn = time.monotonic() + self._patience, time.monotonic() + LONGEST_TURN_SECONDS
         url = self._current = self._current or await self._first_alive()
         failures: list[Reply] = []
+        of_a_repeat: dict[str, str] = {}
         while True:
             sent_with = self._headers.get(SEEN_HEADER)
-            reply = await self._attempt(url, method, path, body, query)
+            reply = await self._attempt(url, method, path, body, query, self._headers | of_a_repeat)
+            if sent_with and sent_with != NO_DATE:
+                of_a_repeat.setdefault(FIRST_SEEN_HEADER, sent_with)
             if reply.status == Undated.status and self._learns_from(reply, sent_with):
                 continue
             on_attempt(reply)
@@ -194,8 +201,10 @@ class Client:
             self._headers[SEEN_HEADER] = str(undated.json()["index"])
         return self._headers.get(SEEN_HEADER) != sent_with
 
-    async def _attempt(self, url: str, method: str, path: str, body: object, query: Query) -> Reply:
-        exchange = asyncio.create_task(self._exchange(url, method, path, body, query))
+    async def _attempt(
+        self, url: str, method: str, path: str, body: object, query: Query, headers: Mapping[str, str]
+    ) -> Reply:
+        exchange = asyncio.create_task(self._exchange(url, method, path, body, query, headers))
         try:
             if not (await asyncio.wait([exchange], timeout=SUSPECT_SECONDS))[0]:
                 with self._watching(url) as silence:
@@ -222,7 +231,9 @@ class Client:
             if not self._late[url]:
                 self._watches.pop(url).cancel()
 
-    async def _exchange(self, url: str, method: str, path: str, body: object, query: Query) -> Reply:
+    async def _exchange(
+        self, url: str, method: str, path: str, body: object, query: Query, headers: Mapping[str, str]
+    ) -> Reply:
         try:
             async with (
                 asyncio.timeout(ATTEMPT_SECONDS),
@@ -231,7 +242,7 @@ class Client:
                     url + path,
                     data=None if body is None else msgspec.json.encode(body),
                     params={name: value for name, value in query.items() if value is not None},
-                    headers=self._headers,
+                    headers=headers,
                     allow_redirects=False,
                 ) as response,
             ):

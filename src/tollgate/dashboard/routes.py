@@ -103,7 +103,7 @@ def _serving(body: bytes, content_type: str, common: dict[str, str]) -> Handler:
 def limit_other_sites(app: web.Application, own_origins: Collection[str], exposed_header: str) -> None:
     allowed = {
         "Access-Control-Allow-Origin": "*",
-        "Access-Control-Allow-Headers": "Authorization, Tollgate-Seen",
+        "Access-Control-Allow-Headers": "Authorization, Tollgate-Seen, Tollgate-First-Seen",
         "Access-Control-Expose-Headers": f"Date, {exposed_header}",
         "Access-Control-Max-Age": "7200",
     }

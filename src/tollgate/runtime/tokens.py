@@ -36,6 +36,8 @@ class Caller(NamedTuple):
     is_undated: bool = False
     # A person who signed in has these of the groups that the configuration names.
     groups: frozenset[str] = frozenset()
+    # The request is a repeat under a new date, and this was the date of its first copy.
+    first_seen: float | None = None
 
 
 def create_tokens(folder: Path, *, with_ci: bool = False) -> None:

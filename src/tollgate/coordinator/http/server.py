@@ -8,6 +8,7 @@ from aiohttp import web
 from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
+from tollgate.api.client import FIRST_SEEN_HEADER
 from tollgate.api.schemas import CheckReport
 from tollgate.base.errors import ClassFull, NotFound, TollgateError, Unavailable, explain
 from tollgate.coordinator.http.bundles import BUNDLE_PATH, Bundles, serve_bundle
@@ -110,7 +111,8 @@ class Api:
 
         is_read = route.method == "GET"
         seen = None if is_read else seen_in(request.headers)
-        caller = caller._replace(is_undated=seen is None)
+        first_seen = None if is_read else seen_in(request.headers, FIRST_SEEN_HEADER)
+        caller = caller._replace(is_undated=seen is None, first_seen=first_seen)
 
         async def answer(leader: Leader) -> Reply:
             if caller.known_as and not (is_read or may_write_here):

@@ -46,6 +46,7 @@ from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.late_requests import LateRequests
 from tollgate.coordinator.service.quarantine import Quarantines
 from tollgate.coordinator.service.queries import Queries
+from tollgate.coordinator.service.repeats import Repeats
 from tollgate.coordinator.service.returns import Returns
 from tollgate.coordinator.service.tries import Tries
 from tollgate.coordinator.service.views import Views
@@ -287,6 +288,7 @@ class Leader:
         history = self._history
         queries = Queries(config, engine, guard, views, archive, history, pool)
         owners = Owners(context.mirror, archive, history)
+        repeats = Repeats(engine, archive)
         commands = Commands(
             engine,
             guard,
@@ -296,6 +298,7 @@ class Leader:
             self._pins,
             pool,
             owners,
+            repeats,
             self._drains.until_known_to_all,
         )
         intake, bridge = Intake(guard, views, self._admission), None
@@ -324,6 +327,7 @@ class Leader:
             guard,
             history,
             self._quarantined,
+            repeats,
             commands.require_orders,
             bool(config.ci),
         )

@@ -19,6 +19,7 @@ from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.restore.admin_commands import is_promoted
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.late_requests import require_date
+from tollgate.coordinator.service.repeats import Repeats
 from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
@@ -86,6 +87,7 @@ class Commands:
     _pins: QueuePins
     _pool: Executor
     _owners: Owners
+    _repeats: Repeats
     _until_all_know_drains: Callable[[], Awaitable[None]]
 
     async def actions(self, id: int, by: Caller) -> Actions:
@@ -187,6 +189,7 @@ class Commands:
     async def promote(self, id: int, *, urgent: bool, by: Caller = THE_GATE) -> ChangeView:
         async with self._guard.changing():
             change = await self._guard.settled_change(id)
+            await self._repeats.vet_promotion(by, id)
             await self._between_landings(lambda: self._promote(change, urgent, by))
             await self.require_orders()
             return self._views.change(change)
@@ -265,10 +268,12 @@ class Commands:
             return self._views.status()
 
     async def take_over(self, by: Caller = THE_GATE) -> Status:
-        if self._takeover.branch in UNCOMPARED:
-            require_date(by, "it would replace whichever gate has taken the branch since")
-        self._takeover.take_over()
-        self._lander.read_main()
+        # A repeat of one that was carried out only says whether the gate still holds the branch.
+        if not self._repeats.has_taken_over(by):
+            if self._takeover.branch in UNCOMPARED:
+                require_date(by, "it would replace whichever gate has taken the branch since")
+            self._takeover.take_over()
+            self._lander.read_main()
         async with self._guard.changing():
             return self._views.status()
 
@@ -278,6 +283,7 @@ class Commands:
                 if not self._pool.knows_all_machines:
                     raise Unavailable(f"the leader has yet to hear from {machine!r}: try again")
                 raise NotFound(f"no machine is named {machine!r}")
+            await self._repeats.vet_drain(by, machine, drained=drained)
             if not drained and machine in self._engine.state.drained:
                 require_date(by, f"it would end the drain of {machine!r}")
             self._engine.request(Requests.drain, machine, drained=drained, by=by.name)

@@ -46,13 +46,13 @@ def require_date(by: Caller, undoing: str) -> None:
         raise Undated(undoing)
 
 
-def seen_in(headers: Mapping[str, str]) -> float | None:
+def seen_in(headers: Mapping[str, str], name: str = SEEN_HEADER) -> float | None:
     try:
-        seen = msgspec.convert(headers[SEEN_HEADER], float, strict=False) if SEEN_HEADER in headers else None
+        seen = msgspec.convert(headers[name], float, strict=False) if name in headers else None
     except msgspec.ValidationError:
         seen = math.nan
     if seen is not None and not math.isfinite(seen):
-        raise TollgateError(f"the header {SEEN_HEADER} must be a number")
+        raise TollgateError(f"the header {name} must be a number")
     return seen
 
 
@@ -78,14 +78,14 @@ class LateRequests:
         """`seen` is an event that the sender knew of."""
         action = path.rpartition("/")[2]
         if seen is not None and action in _COULD_UNDO and not self._is_recent(seen, action):
-            raise self._refusal(action, "it could undo one")
+            raise self._refusal("it could undo one")
         if kind := _ORDERS.get(action):
             # An order may write no record, so it is dated between the last event and the next.
             self._last[kind] = self._index = math.nextafter(self._index, math.inf)
         try:
             yield
         except Undated as undoing:
-            raise self._refusal(action, str(undoing)) from None
+            raise self._refusal(str(undoing)) from None
 
     def _is_recent(self, seen: float, action: str) -> bool:
         # While the store may be a backup, a later date than it knows may come from the lost records.
@@ -95,10 +95,11 @@ class LateRequests:
     def _last_undone_by(self, action: str) -> float:
         return max(self._last[kind] for kind in _COULD_UNDO[action])
 
-    def _refusal(self, action: str, undoing: str) -> Undated:
-        index = self._last_undone_by(action)
+    def _refusal(self, undoing: str) -> Undated:
         if not self._is_store_current():
-            index = self._index = max(self._index, math.floor(self._index) + _PROVISIONAL)
+            self._index = max(self._index, math.floor(self._index) + _PROVISIONAL)
+        # It is the latest date, so that `Repeats` has little to read.
+        index = self._index
         refusal = Undated(
             f"this request may be older than an order, and {undoing}: if you still mean it, send it again"
             f" with the header `{SEEN_HEADER}: {index}`"

@@ -21,6 +21,7 @@ from tollgate.coordinator.history.catalog import UNNAMED_TEST
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.merging.quarantined import QuarantinedTests
 from tollgate.coordinator.service.guard import AnswerGuard
+from tollgate.coordinator.service.repeats import Repeats
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.quarantine.model import QuarantinedTest, Runs
 from tollgate.core.quarantine.orders import DAY_SECONDS, usual_expiry
@@ -69,6 +70,7 @@ class Quarantines:
     _guard: AnswerGuard
     _history: HistoryQueries
     _main: QuarantinedTests
+    _repeats: Repeats
     _require_orders: Callable[[], Awaitable[None]]
     _is_under_ci: bool
 
@@ -89,12 +91,14 @@ class Quarantines:
                 until=until,
                 files=files,
             )
+            await self._repeats.vet_quarantine(by, order.test, order)
             self._engine.request(Requests.quarantine, order)
             await self._require_orders()
             return self._view()
 
     async def remove(self, test: str, by: Caller) -> QuarantineView:
         async with self._guard.changing():
+            await self._repeats.vet_quarantine(by, test, None)
             self._engine.request(Requests.unquarantine, test, by.name)
             await self._require_orders()
             return self._view()

@@ -69,12 +69,14 @@ export const get = (path, parameters = {}) => request(source, path, parameters);
 export async function send(method, path, body) {
   if (standIn() && !homeIsListed) throw new ApiError(403, `Nothing was done: from this address, the page may only read from ${source.name}. Open it there`);
   // The gate acts only on a request that names its last order, so a copy that a proxy holds back undoes no later one.
-  for (let seen = 0; ; ) {
+  // A proxy may also send one twice, so a 428 can follow a copy that was carried out. The first date shows that.
+  for (let seen = 0, firstSeen = 0; ; ) {
     try {
-      return await request(source, path, {}, SEND_TIMEOUT_MS, { method, body: JSON.stringify(body), headers: { "Tollgate-Seen": seen } });
+      const headers = { "Tollgate-Seen": seen, ...(firstSeen && { "Tollgate-First-Seen": firstSeen }) };
+      return await request(source, path, {}, SEND_TIMEOUT_MS, { method, body: JSON.stringify(body), headers });
     } catch (error) {
       if (error.status !== UNDATED || (error.facts.index ?? seen) === seen) throw error;
-      seen = error.facts.index;
+      [firstSeen, seen] = [firstSeen || seen, error.facts.index];
     }
   }
 }
