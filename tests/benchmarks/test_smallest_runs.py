@@ -97,6 +97,11 @@ def test_github(three_changes):
     assert not json.loads(run("github", three_changes, "--hour=0", "--speed=60"))["promises broken"]
 
 
+def test_limits():
+    rows = json.loads(run("benchmarks.limits", "--share=0.002", "--jobs=1"))
+    assert {row["shape"] for row in rows} == {"deep", "broom", "wide", "flat"}
+
+
 def test_history():
     output = run("history", "--store=sqlite", "--changes=100", STARTS=1, TIMINGS=1, LOOKUPS=100)
     assert "100 ended changes: start-up" in output

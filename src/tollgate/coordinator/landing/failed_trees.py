@@ -23,6 +23,8 @@ class FailedTrees:
         self._spare: set[str] | None = None
         # The commits that changes have failed on, and that main has lost since.
         self._off_main: set[str] = set()
+        # These spare commits may await a purge. Their changes may be archived before their turn comes.
+        self._unwanted: set[str] = set()
 
     @property
     def needs_push(self) -> bool:
@@ -36,6 +38,7 @@ class FailedTrees:
         outside = await mirror.ancestry.between(known, [state.main]) if known else {}
         self._off_main = bases - known | known.intersection(outside)
         spare = {commit for commit in self._held.commits if not self._is_wanted(commit)}
+        self._unwanted = {each for each in spare if each in self._unwanted or self._is_unwanted(each)}
         self._spare = spare if spare or self._held.are_scattered else None
 
     def keeping(self, dropped: Iterable[Pin], landing: Landing | None) -> Keeping:
@@ -49,7 +52,12 @@ class FailedTrees:
         approvals = (pin.approval for pin in dropped)
         new = {each.commit for each in approvals if each.id in failing or self._is_wanted(each.commit)}
         spare, self._spare = self._spare, None
-        return Keeping(new, spare and {commit for commit in spare if not self._is_wanted(commit)})
+        spare = spare and {commit for commit in spare if not self._is_wanted(commit)}
+        return Keeping(new, spare, self._unwanted)
+
+    def _is_unwanted(self, commit: str) -> bool:
+        ended = map(self._state.changes.__getitem__, self._state.indexes.ended.get(commit, ()))
+        return not all(map(self._needs_its_commit, ended))
 
     def _is_wanted(self, commit: str) -> bool:
         state = self._state

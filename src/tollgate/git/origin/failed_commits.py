@@ -18,7 +18,8 @@ from tollgate.git.origin.pins import LARGEST_GROUP, LONG_AGO
 MOST_SMALL_REFS = 48
 SMALL_GROUP = 32
 # A new holder costs the host a walk of the whole tree, so one push replaces at most so many.
-MOST_REPLACED = 2
+# It replaces more for commits that may hold a secret. The most open verdicts fill 40 groups.
+MOST_REPLACED, MOST_PURGED = 2, 8
 _HOLDER = "Tollgate's hold on failed commits\n"
 
 # This maps each ref to the commits that it holds. None deletes it.
@@ -31,6 +32,8 @@ class Keeping(NamedTuple):
     new: Set[str] = frozenset()
     # None leaves the present refs alone. Otherwise these commits are let go, and small refs are gathered.
     spare: Set[str] | None = None
+    # Of the spare ones, these must go soon.
+    unwanted: Set[str] = frozenset()
 
 
 class FailedCommits:
@@ -58,14 +61,15 @@ class FailedCommits:
         }
 
     def edits(self, keeping: Keeping) -> Holds:
-        tidied = {} if keeping.spare is None else self._tidying(keeping.spare - keeping.new)
+        tidied = {} if keeping.spare is None else self._tidying(keeping.spare - keeping.new, keeping.unwanted)
         return tidied | {self._folder + each: (each,) for each in keeping.new if self._mirror.has(each)}
 
-    def _tidying(self, spare: Set[str]) -> dict[str, tuple[str, ...] | None]:
+    def _tidying(self, spare: Set[str], unwanted: Set[str]) -> dict[str, tuple[str, ...] | None]:
         left = {ref: [each for each in held if each not in spare] for ref, held in self._refs.items()}
         thinned = [ref for ref, held in left.items() if 0 < len(held) < len(self._refs[ref])]
         going = {ref for ref, held in left.items() if not held}
         going.update(sorted(thinned, key=lambda ref: len(left[ref]) / len(self._refs[ref]))[:MOST_REPLACED])
+        going.update([ref for ref in thinned if not unwanted.isdisjoint(self._refs[ref])][:MOST_PURGED])
         if self.are_scattered:
             going.update([ref for ref, held in left.items() if len(held) < SMALL_GROUP][:LARGEST_GROUP])
         moved = sorted({commit for ref in going for commit in left[ref]})
