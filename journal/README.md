@@ -136,6 +136,8 @@ A "target" or an "aim" is a figure that the project set out to reach, and "the f
 - [layout](layout.md): Parting restores from failover, and the origin and the leader by job. *Partly superseded* by [confirmed-restores](confirmed-restores.md) and [format-7](format-7.md).
 - [coordinator-layout](coordinator-layout.md): One way in for approvals, fewer modules, a map of a failover, and why the code got no shorter. *Current.*
 - [history](history.md): Moving ended changes out of memory. *Partly superseded* by [bounded-store](bounded-store.md).
+- [slow-steps](slow-steps.md): How the gate gets past a step that outlasts the lease. *Current.*
+- [cost-of-stacks](cost-of-stacks.md): What each record and request costs in the worst shapes of a queue, and how the tests count it. *Current.*
 
 ## Restores
 

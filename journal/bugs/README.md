@@ -236,6 +236,8 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [new-waiver-of-a-failed-change](new-waiver-of-a-failed-change.md): No command took back the waiver of a failed change (0.8.0)
 - [new-retry-brings-withdrawn-work](new-retry-brings-withdrawn-work.md): A retry landed a withdrawn commit, or dropped a child's `after` (0.8.0)
 - [new-doomed-child-lets-a-late-approval-in](new-doomed-child-lets-a-late-approval-in.md): A child that could only fail let an undated approval of its withdrawn parent in (0.8.0)
+- [278-mass-retry-never-ends](278-mass-retry-never-ends.md): A retry of 1,000 changes got nothing done on a busy leader
+- [new-refused-pin-starves-approvals](new-refused-pin-starves-approvals.md): One commit whose pin the host refused kept all approvals out
 
 ## Merges, squashes and the mirror
 
@@ -269,6 +271,7 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [new-dead-reader-hides-commits](new-dead-reader-hides-commits.md): A reader that had died made commits count as missing (0.6.0)
 - [new-reworded-squash-and-an-older-main](new-reworded-squash-and-an-older-main.md): The child of a reworded squash lost its deletion if it had merged an older main (0.6.0)
 - [new-shortage-taken-for-damage](new-shortage-taken-for-damage.md): A shortage of memory cost a sound mirror, and spun the loop (0.6.0)
+- [281-conflicts-hold-up-the-chain](281-conflicts-hold-up-the-chain.md): Conflicts in one lock file held up the whole chain
 
 ## Landings and the git host
 
@@ -292,6 +295,8 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [new-put-back-abandoned](new-put-back-abandoned.md): A new leader abandons a put-back of direct pushes (0.6.0)
 - [new-put-back-never-smaller](new-put-back-never-smaller.md): The push that puts lost merges back timed out for ever (0.6.0)
 - [k-random-refusals-fail-a-good-change](k-random-refusals-fail-a-good-change.md): A host that refused pushes at random could fail a good change
+- [new-refused-ending-stops-every-landing](new-refused-ending-stops-every-landing.md): One title that the host refused stopped every landing
+- [new-withdrawn-commit-waits-for-emptier-groups](new-withdrawn-commit-waits-for-emptier-groups.md): A withdrawn commit could stay under `@failed/` for hours
 
 ## Pull requests
 
@@ -540,6 +545,10 @@ Roll-backs and pools of mixed releases [ended with 0.7.0](../one-protocol.md).
 - [new-leader-may-not-push](new-leader-may-not-push.md): A leader that could fetch but not push kept leading (0.4.0)
 - [new-starved-leader](new-starved-leader.md): A leader without the memory for one merge stopped the queue (0.6.0)
 - [new-wait-for-swallows-a-cancellation](new-wait-for-swallows-a-cancellation.md): A leader's term could not end while the bridge waited for the store (0.8.0)
+- [275-stack-of-pull-requests-hangs-the-leader](275-stack-of-pull-requests-hangs-the-leader.md): Confirming the failure of a stack of 32 pull requests hung the leader
+- [276-urgent-stack-fells-every-leader](276-urgent-stack-fells-every-leader.md): The landing of a deep, urgent stack felled one leader after another
+- [277-deep-stack-stalls-the-leader](277-deep-stack-stalls-the-leader.md): Confirming the failure of a deep stack's bottom felled one leader after another
+- [280-archive-damaged-twice](280-archive-damaged-twice.md): A leader whose copy of the archive was damaged twice gave 503 for ten minutes
 
 ## Checkouts, LFS and submodules
 
@@ -683,6 +692,7 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [new-copying-links-cut-short](new-copying-links-cut-short.md): A killed worker never finishes copying its linked files (0.6.0)
 - [new-killed-while-unsharing](new-killed-while-unsharing.md): A worker that was killed left its installation linked to a cache (0.6.0)
 - [new-workers-damage-their-installation](new-workers-damage-their-installation.md): Workers that started together damaged their own installation (0.6.0)
+- [new-batch-too-large-for-a-cell](new-batch-too-large-for-a-cell.md): A batch of orders could be larger than a cell takes
 
 ## Several gates
 
@@ -793,6 +803,7 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [new-audit-of-a-fresh-forced-push](new-audit-of-a-fresh-forced-push.md): An audit laid a forced push at the gate (0.6.0)
 - [new-audit-of-a-held-back-record](new-audit-of-a-held-back-record.md): The audit reported a breach while a push got no reply (0.6.0)
 - [new-audit-of-a-restored-proof](new-audit-of-a-restored-proof.md): The audit rejected a right proof after a restore (0.7.0)
+- [279-audit-stops-on-a-trimmed-record](279-audit-stops-on-a-trimmed-record.md): The audit called a sound, trimmed record malformed
 
 ## The test suite
 

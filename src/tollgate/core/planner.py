@@ -28,6 +28,8 @@ from tollgate.core.views import StateView
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
 RECORDS_PER_PLAN = 1000
+# A failure counts as one more record for so many parents, since it goes through them all several times.
+PARENTS_A_RECORD = 50
 # The full proof of a suspect that holds up more changes than this does not wait for its first control.
 HURRY_FROM = 16
 # The full proof also starts spare builds, while more than one in so many workers is free.
@@ -60,7 +62,7 @@ class Planner:
         self.controls = ControlPlanner(ledger, pauses)
         self.hand_merges = HandMerges(ledger, has_forge=bool(config.forge))
         self._lengths = Lengths()
-        self._plan_began = 0
+        self._plan_began = self._for_parents = 0
         self.refusals = Refusals(ledger, pauses)
         self._landings = Landings(config, ledger, pauses, self.hand_merges, self.refusals)
         # Each suspect's candidate maps to the call of `suspect` that is due next.
@@ -75,7 +77,7 @@ class Planner:
         self.focusing_shards = of_main.focusing_shards
 
     def begin_planning(self, *, main_is_fresh: bool) -> None:
-        self._plan_began = self._state.index
+        self._plan_began, self._for_parents = self._state.index, 0
         self._landings.begin_planning(main_is_fresh=main_is_fresh)
 
     @property
@@ -85,7 +87,7 @@ class Planner:
     @property
     def spent(self) -> bool:
         """Whether the policy has written enough for now. It should stop, and is called again at once."""
-        return self._state.index - self._plan_began >= RECORDS_PER_PLAN
+        return self._state.index - self._plan_began + self._for_parents >= RECORDS_PER_PLAN
 
     @property
     def verdict_is_near(self) -> bool:
@@ -373,7 +375,9 @@ class Planner:
 
         The verdict may cite another of its failures as the deciding build. `rules.verdict` chooses that.
         """
-        return self._landings.reject_head(build, self.verdict_context)
+        if has_failed := self._landings.reject_head(build, self.verdict_context):
+            self._for_parents += len(self._state.changes[build.change or 0].needs) // PARENTS_A_RECORD
+        return has_failed
 
     @fatal_errors
     def explain(self, change: Change, because_of: Sequence[int], evidence: Sequence[str]) -> None:

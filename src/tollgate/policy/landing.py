@@ -28,7 +28,7 @@ def end_front(planner: Planner, to_blame: ToBlame, straggling: float = math.inf)
         if first and (first.state == "passed" or first.reason == "refused"):
             planner.land([first, *islice(front, MAX_PARTS_PER_PUSH - 1)])
             return
-        if not (first and planner.reject(first)):
+        if not (first and planner.reject(first)) or planner.spent:
             return
 
 
