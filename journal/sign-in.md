@@ -52,5 +52,17 @@ Until 0.7.0, such a person kept every right for `session_hours`. Now the leader 
 
 So the store has the latest refresh token, in a row that no backup holds. It is sealed with a key that only the session has, so neither a store's disk nor a stolen session alone gives it away. A coordinator marks the row while it uses the token, since a provider may end a sign-in whose token it sees twice.
 
-**Cost.** A person's write takes a request or two to the provider, and two writes to the store. That was not timed. If the provider is silent, the request goes on after 5 s with the last answer, so that an admin can still pause the gate. A coordinator that dies in the middle of a refresh may cost that person a sign-in, and so does a restore into a new store. With no refresh token, a session ends with its ID token.
-If a refresh brings no ID token, and its userinfo names no groups at all, the old groups stand: the provider may keep them only in ID tokens.
+**Cost.** A person's write takes two requests to the provider, and two writes to the store. A coordinator that dies in the middle of a refresh may cost that person a sign-in. With no refresh token, a session ends with its ID token.
+
+## Failing closed
+
+Release 0.7.0 listed the answers that mean no, and took everything else for an outage. Testers found [four ways past that list](bugs/307-removed-person-keeps-rights.md). The list is now of outages, everything else means no, and [an outage counts for 15 minutes](bugs/n50-last-answer-stands-for-good.md).
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| An answer that is neither, such as a proxy's 404 | It ends the sign-in. | A 503 that keeps the session needs a third state, and a 200 that can't be read has already spent the refresh token. |
+| A limit on requests: 429, or Entra ID's AADSTS50196 | It is an outage, with a rest of 60 s. | As a refusal, it signs out whoever is busy. Letting writes share an answer for a minute would break the promise about the next write for every provider. |
+| A refresh that brings no ID token, where only ID tokens name groups | The groups last as long as the sign-in's ID token. | Taking them away at once would let nobody write at such a provider. |
+| Ending sessions at a restore | [A nonce in the store](bugs/308-restore-undoes-a-sign-out.md), read along with the list of sign-outs | A row for each session would cost a read of the store for each poll of each dashboard. Sign-outs in the backup would still lack the later ones. |
+
+A write's check took a median of 7.9 ms, against 6.8 ms before, over 200 writes with SQLite and a provider on loopback. The difference is the request for the userinfo. A read's check took 0.15 ms, against 0.11 ms. Each figure is of one run on a shared machine.

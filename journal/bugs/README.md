@@ -238,6 +238,7 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [new-doomed-child-lets-a-late-approval-in](new-doomed-child-lets-a-late-approval-in.md): A child that could only fail let an undated approval of its withdrawn parent in (0.8.0)
 - [278-mass-retry-never-ends](278-mass-retry-never-ends.md): A retry of 1,000 changes got nothing done on a busy leader
 - [new-refused-pin-starves-approvals](new-refused-pin-starves-approvals.md): One commit whose pin the host refused kept all approvals out
+- [new-repeat-over-a-later-order](new-repeat-over-a-later-order.md): A command carried its order out twice, over another admin's later order (0.7.0)
 
 ## Merges, squashes and the mirror
 
@@ -403,6 +404,7 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [new-renewed-requests](new-renewed-requests.md): Six more ways in which a return after a check went wrong (0.8.0)
 - [new-cancel-while-held](new-cancel-while-held.md): A `/cancel` was ignored while a token's approval waited for a place in its class (0.8.0)
 - [new-admins-key-names-a-pull-request](new-admins-key-names-a-pull-request.md): An admin's key was read as a pull request's number (0.8.0)
+- [new-refusal-holds-up-a-try](new-refusal-holds-up-a-try.md): On GitHub, a reader's `/try` kept a maintainer's from starting (0.7.0)
 
 ## A team's own CI
 
@@ -730,6 +732,10 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [new-logout-leaves-a-session](new-logout-leaves-a-session.md): `logout` left a session under another address (0.6.0)
 - [new-lookalike-address](new-lookalike-address.md): An address with the Kelvin sign withdrew another person's change (0.6.0)
 - [new-namesake-withdraws](new-namesake-withdraws.md): A signed-in person withdrew a namesake's change (0.6.0)
+- [307-removed-person-keeps-rights](307-removed-person-keeps-rights.md): A removed person kept their rights, since every odd answer passed for an outage
+- [308-restore-undoes-a-sign-out](308-restore-undoes-a-sign-out.md): A restore undid a sign-out
+- [309-sign-ins-cut-short](309-sign-ins-cut-short.md): Sign-ins that had worked were refused or cut short by Keycloak, Entra ID, Google and Dex
+- [n50-last-answer-stands-for-good](n50-last-answer-stands-for-good.md): In an outage of the provider, its last answer stood for the whole session
 - [new-removed-person-stays-signed-in](new-removed-person-stays-signed-in.md): A person whom the provider removes stays signed in (0.6.0)
 - [new-signed-out-reads-in-a-stall](new-signed-out-reads-in-a-stall.md): A signed-out session could read while the store stalled (0.6.0)
 - [new-signed-out-session-reads](new-signed-out-session-reads.md): A signed-out session could still read (0.6.0)
