@@ -152,7 +152,6 @@ A "target" or an "aim" is a figure that the project set out to reach, and "the f
 ## Formats and upgrades
 
 - [format-8](format-8.md): Stored format 8, and the data of release 0.7.0. *Current.*
-- [format-8](format-8.md): Stored format 8, and the data of release 0.7.0. *Current.*
 - [format-7](format-7.md): Stored format 7, and one package of migrations. *Current.*
 - [upgrades-to-0.7.0](upgrades-to-0.7.0.md): Six releases upgraded and restored from outside, and installs by an ordinary account. *Current.*
 - [one-protocol](one-protocol.md): Nodes refuse other protocols, and a shard has one tagged outcome. *Current.*
