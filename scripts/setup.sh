@@ -133,7 +133,8 @@ install_system_tools() {
     have act || from_conda_forge act 'act=0.2' || missing act "the test of the Actions workflow is skipped"
     have ip || install_from_debian iproute2 || missing iproute2 "the tests that cut the network can't run"
     local tool
-    for tool in ssh:openssh-client cc:build-essential make:make curl:curl ninja:ninja-build pkill:procps; do
+    for tool in ssh:openssh-client cc:build-essential make:make curl:curl ninja:ninja-build pkill:procps \
+        nft:nftables; do
         have "${tool%:*}" || install_from_debian "${tool#*:}" || missing "${tool%:*}" "the tests that use it can't run"
     done
     have go || from_conda_forge go 'go-nocgo=1.26' || missing go "the tests of cached results are skipped"

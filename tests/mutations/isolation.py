@@ -271,7 +271,7 @@ LISTED = [
     (
         "worker/reaper/network.py",
         (CLUSTER, NETWORK),
-        ("a job's last words leave", "(events.poll(0) or is_sending())", "False"),
+        ("a job's last words leave", "(self._loop.turn(0) or self._streams.sending)", "False"),
         ("nor through the relay", 'check(libc.unshare(CLONE_NEWIPC), "unshare")', "pass"),
     ),
     (

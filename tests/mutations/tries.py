@@ -41,10 +41,10 @@ LISTED = {
     ("worker/sandbox/confined.py", WORKER): [
         ("a try gets no socket", "for path in found if is_within(path, self.shown)", "for path in found")
     ],
-    ("worker/reaper/outbound.py", WORKER): [
+    ("worker/reaper/relay.py", WORKER): [
         (
             "nor a port at another address",
-            "is_withheld(opening.family, opening.address, self._only_ports)",
+            "is_withheld(ends.family, ends.address, self._only_ports)",
             "False",
         ),
     ],

@@ -23,7 +23,7 @@ from tests.worker.jobs import shell_runner, start
 from tests.worker.own_host import output_on_own_host
 from tests.worker.test_like_a_shell import passes_in_user_namespace
 from tollgate.local.ports import reserve_ports
-from tollgate.packs.faults import TreeFault
+from tollgate.packs.faults import MachineFault
 from tollgate.worker.runner import JobResult
 from tollgate.worker.sandbox import isolation as isolation_module
 from tollgate.worker.sandbox.isolation import Isolation, why_unsealed
@@ -463,8 +463,9 @@ async def test_a_job_that_has_lost_its_network_has_no_verdict(tmp_path, status):
     keeper.kill()
     await until(lambda: has_ended(keeper))
     (tmp_path / "done").touch()
-    with pytest.raises(TreeFault, match="carries its network died"):
+    with pytest.raises(MachineFault, match="carries its network died"):
         await job
+    assert b"`sealed = false`" in output
 
 
 def test_a_worker_says_why_it_cannot_seal(tmp_path, monkeypatch):

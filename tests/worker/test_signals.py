@@ -16,7 +16,7 @@ import pytest
 from tests.pool.rig import until
 from tests.worker.jobs import run, shell_runner, start
 from tests.worker.test_leftovers import needs_root
-from tollgate.packs.faults import TreeFault
+from tollgate.packs.faults import MachineFault, TreeFault
 from tollgate.worker.reaper import reaper, signal_watch
 from tollgate.worker.runner import JobResult
 from tollgate.worker.sandbox.isolation import Isolation
@@ -111,7 +111,8 @@ async def test_nor_after_a_signal_to_the_workers_whole_service(tmp_path, either_
     for process in reversed(psutil.Process().children(recursive=True)):
         with contextlib.suppress(psutil.Error):
             process.terminate()
-    with contextlib.suppress(TreeFault):
+    # The death of its network's keeper is the machine's fault.
+    with contextlib.suppress(TreeFault, MachineFault):
         if (await job).passed:
             # The node waits for this before it reports a pass.
             await until(runner.was_signalled)

@@ -199,8 +199,9 @@ class Node:
     async def _run(self, shard: Shard) -> Ended:
         try:
             outcome = await shard.run()
-        except TreeFault:
-            await self._rule_out_shutdown(shard, has_passed=False, seconds_run=0)
+        except (TreeFault, MachineFault) as fault:
+            if isinstance(fault, TreeFault) or shard.was_signalled:
+                await self._rule_out_shutdown(shard, has_passed=False, seconds_run=0)
             raise
         await self._rule_out_shutdown(
             shard, has_passed=isinstance(outcome, Passed), seconds_run=outcome.seconds

@@ -5,8 +5,8 @@ import socket
 import struct
 from collections.abc import Iterator
 
-ROUTING, SOCKETS = 0, 4
-LIST, ONCE, CREATE = 0x301, 0x005, 0x405
+ROUTING, SOCKETS, FIREWALL = 0, 4, 12
+LIST, ONCE, CREATE, UNANSWERED = 0x301, 0x005, 0x405, 0x401
 _ERROR, _DONE = 2, 3
 _HEADER = struct.Struct("=IHHII")
 _ATTRIBUTE = struct.Struct("=HH")
@@ -16,12 +16,22 @@ def ask(
     subject: int, kind: int, flags: int, body: bytes, extras: dict[int, bytes] | None = None
 ) -> list[bytes]:
     """Returns the messages of the answer."""
-    for number, value in (extras or {}).items():
-        attribute = _ATTRIBUTE.pack(_ATTRIBUTE.size + len(value), number) + value
-        body += attribute.ljust(_aligned(len(attribute)), b"\0")
+    return ask_all(subject, [(kind, flags, body + packed(extras or {}))])
+
+
+def ask_all(subject: int, requests: list[tuple[int, int, bytes]]) -> list[bytes]:
+    """Sends them as one batch, in which only one may ask for an answer."""
+    batch = (
+        _HEADER.pack(_HEADER.size + len(body), kind, flags, 0, 0) + body for kind, flags, body in requests
+    )
     with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, subject) as kernel:
-        kernel.send(_HEADER.pack(_HEADER.size + len(body), kind, flags, 0, 0) + body)
+        kernel.send(b"".join(batch))
         return list(_answers(kernel))
+
+
+def packed(extras: dict[int, bytes]) -> bytes:
+    each = (_ATTRIBUTE.pack(_ATTRIBUTE.size + len(value), key) + value for key, value in extras.items())
+    return b"".join(attribute.ljust(_aligned(len(attribute)), b"\0") for attribute in each)
 
 
 def attributes(data: bytes) -> dict[int, bytes]:

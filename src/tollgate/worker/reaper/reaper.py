@@ -359,6 +359,9 @@ def run(
             kill_all(job.pid)
             # Without this, Popen would later wait for this id, which by then may be another job's.
             job.wait()
+            if network and network.last_words and select.select([], [output], [], GROUP_SECONDS)[1]:
+                with contextlib.suppress(OSError):
+                    os.write(output, b"\n" + network.last_words)
             if outsiders.end() or sentinel_has_told(line):
                 outcome = ONCE_TOLD.get(outcome, outcome)
         if opens and opens.was_opened():

@@ -15,13 +15,18 @@ from typing import NamedTuple
 
 from tollgate.worker.reaper import netlink as netlink_module
 
-SOCK_DIAG_BY_FAMILY, INET_DIAG_SKV6ONLY = 20, 11
+SOCK_DIAG_BY_FAMILY, INET_DIAG_SKMEMINFO, INET_DIAG_SKV6ONLY = 20, 7, 11
+UNIX_DIAG_NAME, UNIX_DIAG_SHOW_NAME = 0, 1
 LISTENING, UNCONNECTED = 10, 7
-_REQUEST = struct.Struct("=BBxxI48x")
-_SOCKET = struct.Struct("=4x2s2x16s48x")
+_REQUEST, _UNIX_REQUEST = struct.Struct("=BBBxI48x"), struct.Struct("=B3xI4xI8x")
+_SOCKET, _UNIX_SOCKET = struct.Struct("=4x2s2x16s48x"), struct.Struct("=xB14x")
+_SEND_BUFFER = struct.Struct("=12xI")
+# The sockets that carry jobs' datagrams are told from services by this size, which any account may read.
+CARRIERS_SEND_BUFFER = 200_006
 DNS_PORT = 53
 # Docker's and sccache's, which would run the job's programs outside its seal.
-WITHHELD_PORTS = (2375, 2376, 4226)
+DOCKER_PORTS = (2375, 2376)
+WITHHELD_PORTS = (*DOCKER_PORTS, 4226)
 ACCEPTS_CONNECTIONS = 1 << 16
 # The few that clouds keep outside the link's own addresses.
 OTHER_CREDENTIAL_SERVERS = (
@@ -49,12 +54,11 @@ class Listener(NamedTuple):
 
 
 def port_services(only_ports: Ports = None) -> set[Service]:
-    found = set(_name_servers())
+    found = set()
     for family in (socket.AF_INET, socket.AF_INET6):
         for host, port, is_ipv6_only in _bound(family, socket.IPPROTO_TCP, LISTENING):
             if port not in WITHHELD_PORTS:
                 found.add(Service(family, socket.SOCK_STREAM, (host, port), is_ipv6_only))
-        # The sockets that carry other jobs' datagrams are all connected.
         for host, port, is_ipv6_only in _bound(family, socket.IPPROTO_UDP, UNCONNECTED):
             found.add(Service(family, socket.SOCK_DGRAM, (host, port), is_ipv6_only))
     if only_ports is None:
@@ -63,9 +67,9 @@ def port_services(only_ports: Ports = None) -> set[Service]:
 
 
 def is_withheld(family: int, address: tuple[str, int], only_ports: Ports) -> bool:
-    """Whether a job with `only_ports` must not reach that address, though it lies outside its own network.
+    """Whether a job with `only_ports` must not reach that address.
 
-    The machine may have other addresses. And a cloud hands out the machine's credentials on its link.
+    A cloud hands out the machine's credentials on its link.
     """
     if only_ports is None or address[1] == DNS_PORT:
         return False
@@ -97,11 +101,14 @@ def _working_folders() -> set[Path]:
 
 def abstract_services() -> set[Service]:
     """Unix sockets that have no file belong to a network, as ports do."""
-    return {
-        Service(socket.AF_UNIX, socket.SOCK_STREAM, name.replace(b"@", b"\0"))
-        for name, kind, _ in unix_listeners()
-        if name.startswith(b"@") and kind == socket.SOCK_STREAM
-    }
+    found, request = set(), _UNIX_REQUEST.pack(socket.AF_UNIX, 1 << LISTENING, UNIX_DIAG_SHOW_NAME)
+    for message in netlink_module.ask(
+        netlink_module.SOCKETS, SOCK_DIAG_BY_FAMILY, netlink_module.LIST, request
+    ):
+        name = netlink_module.attributes(message[_UNIX_SOCKET.size :]).get(UNIX_DIAG_NAME, b"")
+        if name.startswith(b"\0"):
+            found.add(Service(socket.AF_UNIX, _UNIX_SOCKET.unpack_from(message)[0], name))
+    return found
 
 
 def socket_files() -> set[Path]:
@@ -146,25 +153,14 @@ def unix_listeners(process: str = "self") -> Iterator[Listener]:
                 yield Listener(fields[7], kind, fields[6])
 
 
-def _name_servers() -> Iterator[Service]:
-    """Docker's has no socket at its address: the firewall sends its queries to another port."""
-    with contextlib.suppress(OSError):
-        for line in Path("/etc/resolv.conf").read_text(errors="replace").splitlines():
-            with contextlib.suppress(ValueError):
-                key, host, *_ = line.split()
-                if key == "nameserver" and (address := ipaddress.ip_address(host)).is_loopback:
-                    family = socket.AF_INET if address.version == 4 else socket.AF_INET6
-                    yield Service(family, socket.SOCK_DGRAM, (host, DNS_PORT))
-                    yield Service(family, socket.SOCK_STREAM, (host, DNS_PORT))
-
-
 def _bound(family: int, protocol: int, state: int) -> Iterator[tuple[str, int, bool]]:
     """Each socket's address and port, and whether it refuses IPv4. /proc/net/tcp is far slower."""
-    request = _REQUEST.pack(family, protocol, 1 << state)
+    request = _REQUEST.pack(family, protocol, 1 << INET_DIAG_SKMEMINFO - 1, 1 << state)
     for message in netlink_module.ask(
         netlink_module.SOCKETS, SOCK_DIAG_BY_FAMILY, netlink_module.LIST, request
     ):
         port, address = _SOCKET.unpack_from(message)
         host = socket.inet_ntop(family, address[:4] if family == socket.AF_INET else address)
         extras = netlink_module.attributes(message[_SOCKET.size :])
-        yield host, int.from_bytes(port), extras.get(INET_DIAG_SKV6ONLY) == b"\1"
+        if _SEND_BUFFER.unpack_from(extras[INET_DIAG_SKMEMINFO])[0] != CARRIERS_SEND_BUFFER:
+            yield host, int.from_bytes(port), extras.get(INET_DIAG_SKV6ONLY) == b"\1"

@@ -13,8 +13,9 @@ from pathlib import Path
 from msgspec import Struct
 
 from tollgate.base.errors import TollgateError
+from tollgate.worker.reaper.interfaces import TUN
 from tollgate.worker.reaper.namespaces import INIT, line_to_init, next_sender
-from tollgate.worker.reaper.network import TUN, Network
+from tollgate.worker.reaper.network import Network
 from tollgate.worker.sandbox.engines import ENGINE_SOCKETS, ENGINE_VARIABLES, engine_sockets
 
 # What root needs to own files and switch accounts. It can't mount, trace, make devices or read the wire.

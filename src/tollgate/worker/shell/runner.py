@@ -63,7 +63,7 @@ CUT_SHORT = {
     reaper.NOT_STARTED: (MachineFault, "the job could not be started: its log says why"),
     reaper.INTERRUPTED: (TreeFault, "the job was cut short: its worker froze"),
     reaper.ENDED_EARLY: (TreeFault, "the job was cut short: a process outside it told it to end"),
-    reaper.CUT_OFF: (TreeFault, "the job was cut short: the process that carries its network died"),
+    reaper.CUT_OFF: (MachineFault, "the job was cut short: the process that carries its network died"),
     b"": (TreeFault, "the job was cut short: the process that watches over it died"),
 }
 
