@@ -42,6 +42,7 @@ A socket of the machine that carries datagrams must not be connected, or it woul
 - That the machine should choose the source whenever the job calls from its usual address. The seeded test called from that address through the second interface, and the server saw another. An address is now usual only on the interface with the default route.
 - That a handover makes room for any burst. The keeper accepted calls faster than it finished them, and those can't be handed over. Each stand-in now has at most 32 under way.
 - That 1,000 connections which are opened at once are all held at once. The first version of that test passed on the old keeper, since most were still in a backlog. Each is now answered before any ends.
+- That a refusal at a port from which the job has sent must concern a late answer. A service may have got that port since. The keeper's own packets now carry a fixed id.
 - That the keeper's death could simply become the machine's fault. A test of shutdowns then failed, since only a tree's fault waited for the shutdown's notice. Any fault that follows a signal now waits.
 
 ## What it costs

@@ -7,6 +7,7 @@ It imports only the standard library, so that it runs the same on a machine and 
 import asyncio
 import contextlib
 import errno
+import itertools
 import os
 import random
 import resource
@@ -25,6 +26,7 @@ FAR, FAR_6 = ["10.9.0.1", "10.88.0.1", "10.99.0.1"], ["fd09::1", "fd88::1"]
 EVERYWHERE, LOOPBACK, TRANSLATED, OTHER_PORT, CLOSED, REJECTED, SHARED, REUSED = range(7000, 7008)
 # There, each connection's line asks for a new service.
 MANAGER = 7100
+_late_ports = itertools.count(7200)
 ABSTRACT = {"\0stream": socket.SOCK_STREAM, "\0messages": socket.SOCK_SEQPACKET}
 # ICMP quotes no more of a datagram.
 LONGEST_TRANSLATED = 520
@@ -86,10 +88,12 @@ def abstract(name, size, files):
     with socket.socket(socket.AF_UNIX, ABSTRACT.get(name, socket.SOCK_STREAM)) as client:
         client.settimeout(PATIENCE_SECONDS)
         client.connect(name)
-        socket.send_fds(client, [bytes(size)], [file_of(b"job") for _ in range(files)])
+        socket.send_fds(client, [bytes(size)], [own := file_of(b"job")] * files)
+        os.close(own)
         client.shutdown(socket.SHUT_WR)
         answer, [file], _, _ = socket.recv_fds(client, 999, 1)
         yield answer, os.pread(file, 99, 0), client.recv(1)
+        os.close(file)
 
 
 def late_service(kind):
@@ -237,9 +241,13 @@ async def start_another(reader, writer):
     if kind == b"abstract\n":
         name = serve_abstract(f"\0late-{random.random()}", socket.SOCK_STREAM)
     elif kind == b"stream\n":
-        name = (await asyncio.start_server(answer_stream, "127.0.0.1", 0)).sockets[0].getsockname()[1]
+        name = (
+            (await asyncio.start_server(answer_stream, "127.0.0.1", next(_late_ports)))
+            .sockets[0]
+            .getsockname()[1]
+        )
     else:
-        name = serve_datagrams("127.0.0.1", 0)
+        name = serve_datagrams("127.0.0.1", next(_late_ports))
     writer.write(str(name).encode())
     writer.close()
 

@@ -214,3 +214,15 @@ def test_dockers_port_stays_out_of_reach_behind_a_nat_rule(tmp_path):
     plain, sealed = on_machine_and_sealed(tmp_path, python(code), change=rule)
     assert (plain, sealed[0]) == (["0"], str(errno.ECONNREFUSED))
     assert "Docker's port" in sealed[-1]
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "::1"])
+def test_a_job_reaches_a_translated_port_from_which_it_has_sent(tmp_path, host):
+    code = f"""
+for _ in range(20):
+    with new("{host}", socket.SOCK_DGRAM) as client:
+        client.bind(("{host}", TRANSLATED)), client.sendto(b"", ("{host}", EVERYWHERE))
+print(outcome(datagram, "{host}", TRANSLATED, None, 99, True))"""
+    plain, sealed = on_machine_and_sealed(tmp_path, python(code))
+    assert "99" in plain[0]
+    assert sealed == plain

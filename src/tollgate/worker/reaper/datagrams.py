@@ -56,9 +56,6 @@ class Datagrams:
         self._carriers: dict[_Sender, socket.socket] = {}
         self._sweep_at = FIRST_SWEEP
 
-    def has_sent_from(self, host: bytes, port: int) -> bool:
-        return _Sender(UDP, host, port, keeps_host=True) in self._carriers
-
     def send(self, protocol: int, ends: Ends, payload: bytes, link: Link, *, is_local: bool) -> None:
         keeps_host = is_local or ends.source not in link.usual_sources
         sender = _Sender(protocol, ends.source, ends.source_port, keeps_host)

@@ -8,6 +8,8 @@ from typing import NamedTuple
 TCP, UDP, ICMP, ICMP_6 = 6, 17, 1, 58
 FIN, SYN, RST, ACK = 0x01, 0x02, 0x04, 0x10
 HOPS = 64
+# The keeper's own packets have this for their id and flags, or under IPv6 for their flow label.
+_OWN_4, _OWN_6 = b"tg\0\0", b"\x60\x07tg"
 _FRAGMENT_6, _FRAGMENT_BYTES = 44, 2**15
 _PORTS = struct.Struct("!HH")
 # ICMP's codes for a destination that can't be reached, under IPv4 and IPv6.
@@ -72,6 +74,10 @@ class Packet(NamedTuple):
     def is_whole(self) -> bool:
         """ICMP quotes only the start of a long datagram."""
         return self._number(4, 2) == len(self.data) - self.start
+
+    @property
+    def is_the_keepers(self) -> bool:
+        return self.data[4:8] == _OWN_4 if self.ends.family == socket.AF_INET else self.data[:4] == _OWN_6
 
     @property
     def flags(self) -> int:
@@ -186,8 +192,8 @@ def _packet(ends: Ends, protocol: int, body: bytes, *, checksum_at: int) -> byte
     covered = b"" if protocol == ICMP else addresses + struct.pack("!HH", protocol, len(body))
     body = body[:checksum_at] + _checksum(covered + body) + body[checksum_at + 2 :]
     if ends.family == socket.AF_INET6:
-        return struct.pack("!IHBB", 6 << 28, len(body), protocol, HOPS) + addresses + body
-    header = struct.pack("!BxH4xBB", 0x45, 20 + len(body), HOPS, protocol)
+        return _OWN_6 + struct.pack("!HBB", len(body), protocol, HOPS) + addresses + body
+    header = struct.pack("!BxH4sBB", 0x45, 20 + len(body), _OWN_4, HOPS, protocol)
     return header + _checksum(header + addresses) + addresses + body
 
 

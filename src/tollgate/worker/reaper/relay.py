@@ -115,7 +115,7 @@ class Relay:
             return
         asked = parse(refused.data[refused.start + 8 :])
         # It may be an answer of the machine, to a socket that the job has closed.
-        if asked.protocol != UDP or self._datagrams.has_sent_from(asked.ends.target, asked.ends.target_port):
+        if asked.protocol != UDP or asked.is_the_keepers:
             self._inside.deliver(refused.data, link)
         elif asked.is_whole:
             self._datagrams.send(UDP, asked.ends, asked.payload, link, is_local=True)
