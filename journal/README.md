@@ -206,6 +206,7 @@ A "target" or an "aim" is a figure that the project set out to reach, and "the f
 ## Jobs and their sandbox
 
 - [sealed-jobs](sealed-jobs.md): A root and a network for each job, and why pasta lost. *Current.*
+- [same-network](same-network.md): Making a sealed job's socket calls end as the machine's do. *Current.*
 - [alone-on-a-host](alone-on-a-host.md): A job that is not sealed has its host, which counts as one worker. *Current.*
 - [allow-list-for-tries](allow-list-for-tries.md): A try gets only the variables that are allowed, and no socket. *Current.*
 - [job-caches](job-caches.md): Which caches outlast a job. *Current.*
