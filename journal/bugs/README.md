@@ -650,6 +650,11 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [289-only-the-last-line-counts](289-only-the-last-line-counts.md): In a job of several lines, only the last could fail it
 - [293-quarantine-excuses-too-much](293-quarantine-excuses-too-much.md): A quarantine excused a broken teardown, or switched off other tests
 - [294-quarantine-recipes](294-quarantine-recipes.md): The quarantine's recipes for Bazel and Gradle failed ordinary jobs
+- [322-service-out-of-reach](322-service-out-of-reach.md): A service behind a NAT rule, or on a late abstract socket, was out of reach
+- [323-network-lacks-settings-and-addresses](323-network-lacks-settings-and-addresses.md): A job's network lacked the machine's settings and addresses
+- [324-relay-runs-out](324-relay-runs-out.md): Many lookups or connections exhausted the relay
+- [325-udp-differs](325-udp-differs.md): UDP differed in a seal
+- [326-relay-drops-what-a-call-carries](326-relay-drops-what-a-call-carries.md): The relay dropped the caller's address, passed descriptors and keepalive
 - [new-quarantine-without-a-file](new-quarantine-without-a-file.md): An edit of a quarantined test's own file was excused, if that file spelled no part of its name
 
 ## Secrets and access
