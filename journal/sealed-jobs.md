@@ -52,6 +52,8 @@ So it was dropped. A supervisor outside could make the calls for the job through
 
 ## The machine's services
 
+This section and the next describe 0.7.0. [Much of the keeper has since changed](same-network.md).
+
 A relay outside the sandbox listens inside it, at exactly the addresses at which the machine's services listen. It asks the kernel for those four times a second. That took 0.2 ms by netlink, and 53 ms through `/proc/net/tcp` on a machine with 14,000 sockets.
 Pasta's own forwarding was ruled out from its manual and source: it knows ports and not addresses, so it would accept on `::1` for a service that has only `127.0.0.1`, and misses `127.0.0.53`.
 
