@@ -8,6 +8,8 @@ from tollgate.pool.labels import Labels, share_out, shortage_in_words
 from tollgate.pool.placement import Request
 from tollgate.pool.roster import Roster
 
+MOST_CACHED = 1000
+
 
 class OversizedBuilds:
     def __init__(self, roster: Roster, jobs_of: Callable[[Request], Iterable[Job]]) -> None:
@@ -47,6 +49,8 @@ class OversizedBuilds:
         jobs = request.dispatch.jobs
         key = jobs.digest if jobs else "", tuple(request.shards)
         if key not in self._found:
+            if len(self._found) >= MOST_CACHED:
+                self._found.clear()
             fits = share_out(request.wanted, self._supply) is not None
             self._found[key] = "" if fits else shortage_in_words(self._jobs_of(request), self._supply)
         return self._found[key]
