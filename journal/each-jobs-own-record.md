@@ -27,4 +27,21 @@ These were reasoned, and only the last was built.
 | Go by the name alone | A job whose command is replaced would keep its old limit for up to 1,000 passes. |
 | **Name the job in each result** | Chosen. A build then says all there is to know of itself. |
 
+## What it costs
+
+These are the p99 waits in minutes, before and after, on seeds that nothing was tuned on. Each is `tollgate sim WORKLOAD --seed SEED`. The later figures also have the other fixes of that day, but for a rule on approvals that share a file, which was switched off.
+
+| Workload | Seed 81101 | 81102 | 81103 |
+| --- | --- | --- | --- |
+| `field` | 83.6, 83.6 | 100.9, 100.9 | 80.1, 80.1 |
+| `small` | 53.8, 53.8 | 26.3, 26.3 | 34.4, 34.4 |
+| `real-sick` | 81.0, 81.0 | 122.4, 96.8 | 281.6, 281.6 |
+| `outages` | 93.6, 98.6 | 91.9, 91.0 | 86.5, 91.9 |
+
+Two days of `outages` lost five minutes, and one of `real-sick` gained 26. Three seeds can't tell either from chance.
+
+A wrong guess: the first run had `outages` at 161 minutes, and the stricter tally was blamed. Switching it off changed nothing, and a bisection led to that other rule.
+
+## Old records
+
 A result of 0.7.0 names no job, and replays as it did. The first election of 0.8.0 files the limits that 0.7.0 had learnt under main's jobs. The stricter tally is one of the term's thresholds.

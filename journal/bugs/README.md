@@ -815,6 +815,7 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [new-audit-of-a-held-back-record](new-audit-of-a-held-back-record.md): The audit reported a breach while a push got no reply (0.6.0)
 - [new-audit-of-a-restored-proof](new-audit-of-a-restored-proof.md): The audit rejected a right proof after a restore (0.7.0)
 - [279-audit-stops-on-a-trimmed-record](279-audit-stops-on-a-trimmed-record.md): The audit called a sound, trimmed record malformed
+- [new-audit-rejects-overturn-of-an-edit](new-audit-rejects-overturn-of-an-edit.md): The audit rejected a right overturn of an edit of the jobs (0.8.0)
 
 ## The test suite
 

@@ -37,6 +37,7 @@ class JobsReferee:
         self.known: set[str] = set()
         # By chain build.
         self.companions: dict[int, list[Attempt]] = defaultdict(list)
+        self.waivers_ended: set[int] = set()
         # By commit, the jobs that an admin has waived for it.
         self._waived: dict[str, list[tuple[Job, ...]]] = defaultdict(list)
         # By candidate, the digest of its jobs as the record gives it, and for an edit its parent's.

@@ -138,6 +138,9 @@ class Referee:
         promise(2, self._approvals.get(change, {}).get("commit") == commit, f"change {change} is not stored")
 
     def withdrawal_acknowledged(self, change: int) -> None:
+        if self.endings.get(change) == "failed" and change in self.jobs.waivers_ended:
+            # There may have been only its waiver to take back. It must not return either.
+            self.appeals.called_off.add(change)
         is_out = self.endings.get(change) == "withdrawn" or change in self.appeals.called_off
         promise(2, is_out, f"change {change} can still land")
 
@@ -332,6 +335,9 @@ class Referee:
     def _on_jobs_defined(self, record: Json) -> None:
         self._selects_tests |= record["jobs"].get("selects_tests", False)
         self._shows_every_file |= record["jobs"].get("shows_every_file", False)
+
+    def _on_waiver_ended(self, record: Json) -> None:
+        self.jobs.waivers_ended.add(record["change"])
 
     def _on_waived(self, record: Json) -> None:
         for id in self.jobs.waived(record, self._main):
