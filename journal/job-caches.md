@@ -18,7 +18,17 @@ A job that is not sealed used to have all of `~/.cache`, for the sake of locks. 
 
 ## What it costs
 
-`experiments/cache_costs.py` times a suite cold, warmed and listed.
+`experiments/cache_costs.py` ran three real projects as jobs, in each way by turns. These are the seconds of three runs each, after the run that filled the caches. They had four cores, which other work shared, so compare the columns only.
+
+| Job | Cold | Warmed by hand | Listed |
+| --- | --- | --- | --- |
+| chi: `go test` of two tests | 31, 40, 38 | 3.1, 2.8, 2.7 | 1.3, 1.5, 1.6 |
+| zlib: `configure` and `make test`, with ccache | 9.8, 9.8, 9.5 | 4.4, 4.3, 3.8 | 4.1, 4.4, 3.8 |
+| Click: `uv pip install` of it, pytest, mypy and ruff from a near mirror, and one file of tests | 5.1, 4.9, 3.8 | 4.3, 3.6, 3.3 | 4.0, 3.7, 2.6 |
+
+The listed column stands for 0.7.0, which shared these caches unasked. A cold Go job compiles the standard library, so it is the one that most needs warming. A warmed one still compiles the project's own packages, since Go's key has the checkout's path. A warmed cache also goes stale as main moves, which was not timed.
+
+A job of `true` takes no longer than before. Its median over 20 runs was 417, 416 and 377 ms on those busy cores, against 446, 499 and 415 ms in 0.7.0. That includes the new search for [other clones](bugs/288-job-tests-the-operators-clone.md).
 
 ## The design of 0.7.0
 

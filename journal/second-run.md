@@ -28,6 +28,10 @@ Any build whose true diff is not empty, since a rebuild of a failed tree must fa
 
 The second run has a clean checkout and the whole time limit. Its `TOLLGATE_RUN` differs, or shards that share a queue of tests would find it empty, and pass.
 
+## What it costs
+
+A job that never reads its diff pays 0.1 ms for the watch. Ending a watch took 12 ms, so the reaper does that after it has sent the outcome. A job that reads its diff pays for a second checkout and a second run, until it declares its kind.
+
 ## What it does not mend
 
 A lint of changed files still checks every file in the first run, and turns a green main red. A job that fails on the made base and passes on the true one is either such a lint, or a selector that has missed a broken test. Only a declaration tells which, and the pause says so.

@@ -44,3 +44,5 @@ The last two differ by no more than noise. Without the last, the policy starts c
 **Still open.** The review's other argument holds: promise 4 demands a slow pass of each change that failed with the slow one. Say that two histories differ only in whether such a change breaks a slow test. Every quicker build gives the same result in both, so a gate that lands it in one lands it in the other.
 
 An outside push still makes the gate forget which landing was slow, so suspects are then tried with its tests. Marking that landing's span as slow might mend it, and was not tried.
+
+**In 0.8.0.** It is still open, and nothing new was tried. The tester's case declares no kind, so each of its builds runs every test, and then runs again on the true base.

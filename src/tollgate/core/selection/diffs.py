@@ -1,7 +1,8 @@
 """Chooses the commit of main that a build is compared with. What a job's diff shows follows from its kind.
 
     the job declares    chain builds          controls
-    nothing             every file            every file
+    nothing             every file            every file      (and then a real base, if the job reads it)
+    sees_every_file     every file            every file
     runs_all_tests      a real base           a real base
     selects_tests       a real base           the suspect's files, or every file if it adds or deletes one
 

@@ -8,6 +8,7 @@ environment, stay as they are.
 import contextlib
 import functools
 import glob
+import itertools
 import os
 import re
 import subprocess
@@ -17,6 +18,7 @@ from typing import NamedTuple
 
 from tollgate.git.command import environment as git_environment
 from tollgate.worker.sandbox.mounts import Mounts
+from tollgate.worker.sandbox.own_folders import mount_points
 
 # These are below a prefix such as /usr/local. The last is for pyenv, whose folder on PATH has only shims.
 _PYTHONS_PACKAGES = ("lib/python*/*-packages", "versions/*/lib/python*/site-packages")
@@ -40,7 +42,9 @@ def redirect_working_copies(
 ) -> list[Path]:
     """Returns the copies that the `named` paths lead to. `origin` is the repository's address, if known."""
     prefixes = {str(parent) for path in named for parent in (path, path.parent, path.parent.parent)}
-    prefixes.update(*(_matching(str(home), each) for each in _ENVIRONMENTS))
+    usual = {path for each in _ENVIRONMENTS for path in _matching(str(home), each)}
+    # Nothing has named these, so a file server that is down must not hold the job up.
+    prefixes.update(itertools.filterfalse(os.path.islink, usual - mount_points().keys()))
     found = {*named, *_installed_from(prefixes)}
     # The last step may be a link that leads out again, as a virtual environment's Python is.
     leads = {Path(os.path.realpath(each)) for path in found for each in (path, path.parent)}
