@@ -20,6 +20,7 @@ from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.secrets import masking
 from tollgate.worker.secrets.masking import KnownSecrets, Mask
+from tollgate.worker.secrets.variables import passwords_in
 
 SECRETS = ["made-up-token", "two words", "two words more", "test-secret", "/ends+as+it+begins/"]
 
@@ -189,6 +190,10 @@ def test_the_password_in_a_connection_string_is_masked_anywhere(form):
     value = form.format("m4de+up==")
     assert shown_by_job(b"app m4de+up==", {"PLAIN": value}) == b"app ***"
     assert shown_by_job(b"app m4de+up==", {}, f"migrate {shlex.quote(value)}") == b"app ***"
+
+
+def test_a_traced_value_of_endless_fields_gives_few_passwords():
+    assert len(passwords_in("token=" * 10_000)) == 1
 
 
 def test_and_in_one_that_the_worker_has_never_seen():

@@ -44,29 +44,34 @@ class MountTable:
                 if points.isdisjoint(_above(mount.point)):
                     self._in_sight[mount.point] = mount
                     pending.append(children[id])
-        self._of_device = defaultdict[str, list[_Mount]](list)
+        # By device and root, and by device and each folder above the root. A machine may have thousands.
+        self._with_root, self._below = (defaultdict[tuple[str, str], list[_Mount]](list) for _ in range(2))
+        self._mounted_in = defaultdict[str, list[str]](list)
         for mount in self._in_sight.values():
-            self._of_device[mount.device].append(mount)
+            self._with_root[mount.device, mount.root].append(mount)
+            for folder in _above(mount.root):
+                self._below[mount.device, folder].append(mount)
+            for folder in _above(mount.point):
+                self._mounted_in[folder].append(mount.point)
 
     def other_paths(self, path: str) -> Iterator[str]:
         """Yields each other path of that very file or folder."""
         if not (own := self._mount_of(path)):
             return
         inner = own.root + path.removeprefix(own.point)
-        for mount in self._of_device[own.device]:
-            if mount != own and is_under(inner, mount.root):
-                other = mount.point + inner.removeprefix(mount.root)
-                if self._mount_of(other) == mount:
+        for root in (inner, *_above(inner)):
+            for mount in self._with_root[own.device, root]:
+                other = mount.point + inner.removeprefix(root)
+                if mount != own and self._mount_of(other) == mount:
                     yield other
 
     def paths_of_parts(self, folder: str) -> Iterator[str]:
         """Yields the other paths of what is in the folder, or is mounted in it."""
-        mounted = [point for point in self._in_sight if point.startswith(f"{folder}/")]
-        for path in (folder, *mounted):
+        for path in (folder, *self._mounted_in[folder]):
             if own := self._mount_of(path):
                 inner = own.root + path.removeprefix(own.point)
-                yield from (each.point for each in self._of_device[own.device] if is_under(each.root, inner))
-        for point in mounted:
+                yield from (each.point for each in self._below[own.device, inner])
+        for point in self._mounted_in[folder]:
             yield from self.other_paths(point)
 
     def _mount_of(self, path: str) -> _Mount | None:

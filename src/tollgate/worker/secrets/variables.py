@@ -27,10 +27,13 @@ _SECRET_NAME = re.compile(
 # These say where a secret is, or how it is used.
 _ABOUT_A_SECRET = re.compile(r"_(?:FILE|PATH|DIR|SOCK|NAME|USER|USERNAME|TYPE|METHOD|MODE)$", re.IGNORECASE)
 _ASSIGNMENT = re.compile(r"""(?<![\w-])(\w+)=(?:'([^']*)'|"([^"$`]*)"|([^\s"'$`;&|()]+))""")
+LONGEST_WITH_SPACES = 200
 _PASSWORD_FIELD = re.compile(
     r"""(?:password|passwd|passphrase|secret|token|signature|(?<=[;&?])(?:sig|[ ]?pwd)|(?-i:Pwd)
         | (?:api|access|account|private|secret)[_-]?key)[ ]?=[ ]?
-        (?!["']?[$`])(?:'((?:[^'\\]|\\.|'')*)'|"((?:[^"]|"")*)"|\{((?:[^}]|\}\})*)\}|(?=([^;\n]+)))""",
+        (?!["']?[$`])(?:'((?:[^'\\]|\\.|'')*)'|"((?:[^"]|"")*)"|\{((?:[^}]|\}\})*)\}
+        | (?=([^;\n]{1,%d}))([^\s;]*?)(?=[\s;]|&\w+=|\Z))"""
+    % LONGEST_WITH_SPACES,
     re.VERBOSE | re.IGNORECASE,
 )
 # As Go's driver for MySQL and Oracle's for Java take them.
@@ -73,10 +76,9 @@ def secrets_among(variables: Mapping[str, str], listed: Collection[str]) -> Iter
 def passwords_in(value: str) -> set[str]:
     """Those of the URLs, connection strings and options in it."""
     fields = set(map("".join, _BEFORE_A_HOST.findall(value)))
-    for *quoted, bare in _PASSWORD_FIELD.findall(value):
-        # Fields end at a semicolon, at a space, or in a URL at an ampersand.
-        ends = re.split(r"\s", bare)[0], re.split(r"[\s&\"']", bare)[0]
-        fields |= {*quoted, *ends, unquote(ends[1]), bare.strip() if ";" in value else ""}
+    for *quoted, with_spaces, bare in _PASSWORD_FIELD.findall(value):
+        # Only among fields that end at a semicolon can a bare one have spaces.
+        fields |= {*quoted, bare, bare.rstrip("\"'"), unquote(bare), with_spaces.strip() * (";" in value)}
     logins = {secret for word in value.split() for secret in login_secrets(word) if secret}
     return logins | {each for each in fields if len(each) >= SHORTEST_SECRET and not _is_a_path(each)}
 
