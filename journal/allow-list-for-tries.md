@@ -20,7 +20,7 @@ Variables that may hold a login are not on the list, even where toolchains need 
 
 The same idea holds for [sockets](bugs/305-sockets-and-logins-in-a-trys-reach.md): a try sees the machine through overlays, which pass none on. Landlock can refuse such calls too, but only in kernels too new to require.
 
-Files have no such list. A job may need any of the machine's programs and libraries, in places that only the operator knows. So a try is denied each file that a withheld variable names, and [each other path](bugs/304-second-mount-shows-secrets.md) of whatever is hidden.
+Files have no such list. A job may need any of the machine's programs and libraries, in places that only the operator knows. So a try is denied each file that a withheld variable names, and [each other path](bugs/304-second-mount-shows-secrets.md) of whatever is hidden. If such a file is a link, or does not exist yet, the try sees only the entries that its folder had at the start. Kubernetes renews a token by leading its link to a new folder, which the try could otherwise read.
 
 ## What it costs
 
@@ -30,3 +30,7 @@ A job of `true` was timed from its turn to its end, as root, on three shared cor
 | --- | --- | --- |
 | A sealed job | 198, 236 and 227 ms | 215, 227 and 284 ms |
 | A try | 234, 267 and 237 ms | 247, 242 and 278 ms |
+
+With 1,000 more mounts of one disk, half of them in a hidden folder, a start takes 2 to 4 s. Finding the other paths took 0.30 to 0.66 s of that at first, and takes 0.03 to 0.05 s since the table has indexes.
+
+Jobs of different repositories still read the account's caches and share its tokens. To part those, each gate would need its own tokens and account, which is what a second installation gives. That was not built.

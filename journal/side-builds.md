@@ -25,7 +25,7 @@ A try that gave way starts from the beginning. Pausing it would keep its memory 
 
 | Question | Chosen | Why not the other |
 | --- | --- | --- |
-| Pass only named variables, or withhold the secret ones? | Withhold those that any job of any gate lists, and those that look secret. | Real jobs need dozens of variables of their toolchain. With an empty environment, hardly any try would pass before the operator had copied them all. |
+| Pass only named variables, or withhold the secret ones? | Withhold those that any job of any gate lists, and those that look secret. | Real jobs need dozens of variables of their toolchain. With an empty environment, hardly any try would pass before the operator had copied them all. [Release 0.8.0 reversed this](allow-list-for-tries.md). |
 | Cold caches, or the machine's? | A layer of the tries' own over the machine's caches. | A cold cache makes a try many times slower than the build that it stands for. A cache for each try is not bounded. |
 | The checkout and git objects of other builds? | Its own. | A job can write to its checkout, and the next build reuses that. |
 | Its tree in the stream that a cell's relay shares? | A pack by itself. | The stream would take unreviewed objects to every machine, and a second stream would put the queue's out of the relay. |

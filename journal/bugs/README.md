@@ -667,8 +667,14 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [195-secret-from-a-file](195-secret-from-a-file.md): A secret from a file reached the log, and so the pull request
 - [196-cloud-logins](196-cloud-logins.md): A job read the account's logins for clouds and clusters
 - [197-other-accounts](197-other-accounts.md): Any local account read the source and the logs, and pushed to the server of `up`
+- [301-connection-strings-reach-a-try](301-connection-strings-reach-a-try.md): A try got the passwords in connection strings, and the log showed some
+- [302-try-gets-a-withheld-secret](302-try-gets-a-withheld-secret.md): A try got a withheld secret after a restore, or after `up` had dropped its gate's table
+- [303-secret-of-another-job](303-secret-of-another-job.md): A secret that one job named was unguarded in the others
 - [304-second-mount-shows-secrets](304-second-mount-shows-secrets.md): A job read the admin's token and `~/.ssh` through a second mount of the same disk
 - [305-sockets-and-logins-in-a-trys-reach](305-sockets-and-logins-in-a-trys-reach.md): A try reached sockets on a read-only volume, tokens under `/usr`, and the logins of Docker and conda
+- [306-tokens-that-the-mask-missed](306-tokens-that-the-mask-missed.md): The log showed a token from a sealed job's own file, from a renewed file, or in a common encoding
+- [310-shortened-token](310-shortened-token.md): The log showed most of a token that pytest had shortened
+- [n45-n46-secrets-that-nothing-names](n45-n46-secrets-that-nothing-names.md): A secret that nothing names reaches the log
 - [k31-credentials-missed](k31-credentials-missed.md): A job could read credentials that the hiding missed
 - [new-credentials-elsewhere](new-credentials-elsewhere.md): A job read listed credentials that were not in their usual place (0.4.0)
 - [new-job-user-sees-credentials](new-job-user-sees-credentials.md): With a job user, only their modes kept the worker's credentials from jobs (0.4.0)

@@ -2,8 +2,10 @@
 
 import pytest
 
+from tests.worker.jobs import run, shell_runner
 from tests.worker.test_masking import masked
 from tests.worker.test_sandbox import home, output_of, write  # noqa: F401
+from tollgate.base.gates import Tenant
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="see docs/reference/known-issues.md"
@@ -21,3 +23,11 @@ def test_so_is_a_traced_one_whose_first_line_reads_as_a_value_and_a_command():
 async def test_a_job_finds_no_login_in_an_unusual_place(tmp_path, home):  # noqa: F811
     script = write(home / ".gradle/init.gradle", 'def word = "made-up"\ncredentials { password = word }\n')
     assert "made-up" not in await output_of(tmp_path, f"cat {script}")
+
+
+async def test_a_job_of_another_repository_reads_nothing_of_this_ones(tmp_path, home):  # noqa: F811
+    cached = write(home / ".cache/go-build/a", "the first team's code")
+    runner, output = shell_runner(tmp_path, f"cat {cached}"), bytearray()
+    runner.sandbox = runner.sandbox.for_gate("other", Tenant("0123"), runner.workspace.folder)
+    await run(runner, output.extend)
+    assert b"the first team's code" not in output

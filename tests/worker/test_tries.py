@@ -150,3 +150,28 @@ async def test_a_try_gets_no_file_that_a_withheld_variable_or_another_jobs_comma
     others = NamedSecrets(commands=(f"publish {folder}/token",))
     output = await output_of_try(tmp_path, f"cat {folder}/*", confinement, secrets_of_others=others)
     assert output.split() == ["named", "other"]
+
+
+@pytest.mark.parametrize("exists", [True, False])
+async def test_nor_one_that_an_agent_writes_while_the_try_runs(tmp_path, monkeypatch, exists):
+    """Kubernetes renews a token by moving a link to a new folder."""
+
+    def renew(folder, version):
+        (folder / version).mkdir()
+        (folder / version / "token").write_text("made-up\n")
+        (folder / "next").symlink_to(f"{version}/token")
+        (folder / "next").replace(folder / "token")
+
+    with tempfile.TemporaryDirectory(dir=Path.home()) as name:
+        (folder := Path(name)).joinpath("notes").write_text("harmless\n")
+        if exists:
+            renew(folder, "old")
+        monkeypatch.setenv("API_TOKEN_FILE", str(folder / "token"))
+        (signs := tmp_path / "signs").mkdir()
+        look = f"echo started; until test -e {signs}/go; do sleep 0.01; done; grep -rh . {folder}"
+        job, output = start_job(tmp_path, look, confinement=Confinement(show=(str(signs),)))
+        await until(lambda: output)
+        renew(folder, "new")
+        (signs / "go").touch()
+        await job
+    assert output.split() == [b"started", b"harmless"]

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from tollgate.base.config import Job
 from tollgate.protocol.messages import Confinement, NamedSecrets
-from tollgate.worker.sandbox.mounts import Access, Mounts
+from tollgate.worker.sandbox.mounts import OF_THE_KERNEL, Access, Mounts
 from tollgate.worker.secrets.files import files_of_secrets, is_public, is_the_systems, is_within
 from tollgate.worker.secrets.variables import SHORTEST_SECRET, assignments_in, is_secret, passwords_in_command
 
@@ -99,7 +99,12 @@ class Confined:
         files |= {Path(value) for value in {*withheld.values()} - in_use if _is_private_file(value)}
         named = (Path(os.environ.get(name, "")) for name in self._named.variables)
         allowed = [path for path in named if path.is_absolute()]
-        mounts.allow(Access.SCRATCH, (f for f in files if f.is_absolute() and not is_within(f, allowed)))
+        files = {file for file in files if file.is_absolute() and not is_within(file, allowed)}
+        mounts.allow(Access.SCRATCH, files)
+        # An agent may write such a file later, or lead its link to a new one beside it.
+        for file in (file for file in files if os.path.islink(file) or not os.path.lexists(file)):  # noqa: PTH114
+            if not is_within(file.parent, [*self.shown, *map(Path, OF_THE_KERNEL)]):
+                mounts.freeze_entries(file.parent)
 
 
 def _is_private_file(name: str) -> bool:

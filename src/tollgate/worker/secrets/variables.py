@@ -27,13 +27,11 @@ _SECRET_NAME = re.compile(
 # These say where a secret is, or how it is used.
 _ABOUT_A_SECRET = re.compile(r"_(?:FILE|PATH|DIR|SOCK|NAME|USER|USERNAME|TYPE|METHOD|MODE)$", re.IGNORECASE)
 _ASSIGNMENT = re.compile(r"""(?<![\w-])(\w+)=(?:'([^']*)'|"([^"$`]*)"|([^\s"'$`;&|()]+))""")
-LONGEST_WITH_SPACES = 200
 _PASSWORD_FIELD = re.compile(
     r"""(?:password|passwd|passphrase|secret|token|signature|(?<=[;&?])(?:sig|[ ]?pwd)|(?-i:Pwd)
         | (?:api|access|account|private|secret)[_-]?key)[ ]?=[ ]?
         (?!["']?[$`])(?:'((?:[^'\\]|\\.|'')*)'|"((?:[^"]|"")*)"|\{((?:[^}]|\}\})*)\}
-        | (?=([^;\n]{1,%d}))([^\s;]*?)(?=[\s;]|&\w+=|\Z))"""
-    % LONGEST_WITH_SPACES,
+        | (?=([^;\n]{1,200}))([^\s;]*?)(?=[\s;]|&\w+=|\Z))""",
     re.VERBOSE | re.IGNORECASE,
 )
 # As Go's driver for MySQL and Oracle's for Java take them.
