@@ -6,7 +6,7 @@
 
 **Cause.** The restore gave that build its result, but no index for its end. So every control seemed to have ended after it.
 
-**Fix.** It ends at the index of the restore.
+**Fix.** It ends at the index of the restore. The tester's case then showed that the audit never saw that build end either, and now it does.
 
 **Test.** `test_a_deciding_build_that_ran_in_the_backup_ends_after_all_that_the_backup_saw`.
 

@@ -383,3 +383,12 @@ async def test_a_restore_is_no_new_lottery_for_a_tree_that_has_failed(site, jobs
     await catch_up_from(site, await take_backup(site) if backup_is == "newer" else backup)
     await until(lambda: jobs.state.front)
     assert jobs.state.passes_lacking(jobs.state.front) == owed == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change ahead might explain those failures")
+async def test_nor_for_one_that_failed_behind_a_change_that_had_yet_to_pass(site, jobs):
+    _, second = await queue_two(site)
+    backup = await take_backup(site)
+    await jobs.end(await jobs.of(second), passes=False)
+    again = await build_after_restore(site, jobs, backup, second)
+    assert jobs.state.passes_lacking(jobs.state.candidates[again.candidate]) == 2

@@ -10,6 +10,8 @@ from tests.coordinator.test_jobs_file import FILE, jobs
 from tests.coordinator.test_quarantine import add
 from tests.coordinator.test_restored_like_live import Restores
 from tests.git.rig import FENCE
+from tollgate.audit.history import History as AuditedHistory
+from tollgate.audit.proofs import has_failed
 from tollgate.base.errors import Conflict, Unavailable
 from tollgate.coordinator.restore import appeals
 from tollgate.coordinator.service.commands import THE_GATE
@@ -279,3 +281,7 @@ async def test_a_deciding_build_that_ran_in_the_backup_ends_after_all_that_the_b
     backup, index = backups[deciding]
     await history.come_back(backup)
     assert history.state.builds[deciding].ended_index > index
+    audited = AuditedHistory(trimmed=False)
+    for event in await site.events():
+        audited.apply(event)
+    assert has_failed(audited.builds[deciding])

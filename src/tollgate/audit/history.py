@@ -302,6 +302,12 @@ class History:
         self.changes.setdefault(told["id"], Change(told["id"], told))
         self._end(told["id"], told["state"], event, told.get("build"), told.get("merged_as"))
         self.recovered_builds.add(told.get("build") or 0)
+        # The backup may have had the deciding build running, and a proof may yet cite it.
+        build, outcome = self.builds.get(told.get("build") or 0), event["ending"].get("build", {})
+        if build and not build.endings and outcome.get("state") == "failed":
+            build.endings.append(event | {"state": "failed", "reason": outcome.get("reason")})
+            if build.candidate and build not in build.candidate.failures:
+                build.candidate.failures.append(build)
 
     def _on_approved(self, event: Event) -> None:
         id = event["approval"]["id"]
