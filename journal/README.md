@@ -41,6 +41,7 @@ A "target" or an "aim" is a figure that the project set out to reach, and "the f
 
 - [core-layout](core-layout.md): A package for each question, a state that stays flat, and what is left of old rules. *Current.*
 - [candidate-tree](candidate-tree.md): Why builds hang from a tree of candidates. *Current.*
+- [returns-by-construction](returns-by-construction.md): One way into the queue for approvals, retries and returns, and a name for each piece of work. *Current.*
 - [classes](classes.md): Capping a flood of agents, and sharing the cap between them. *Current.*
 - [side-builds](side-builds.md): Tries and jobs that do not vote, kept where no rule can read them. *Current.*
 - [quarantine](quarantine.md): Excusing a flaky test, and never one whose file a build edits. *Current.*

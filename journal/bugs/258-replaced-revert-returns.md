@@ -6,7 +6,7 @@
 
 **Cause.** Work was known by its commit, pull request and ref. Each request for a revert makes a new commit, with no ref.
 
-**Fix.** Each approval gets a name for its work, and a revert's is the change that it undoes. A retry keeps that name. See [the one way in](../one-way-in.md).
+**Fix.** Each approval gets a name for its work, and a revert's is the change that it undoes. A retry keeps that name. See [the one way in](../returns-by-construction.md).
 
 **Test.** `test_a_second_revert_replaces_the_first` in `tests/coordinator/test_returns.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only `refs/` and `heads/` were stripped from a ref. An approval by commit id had no name at all.
 
-**Fix.** All spellings of a branch give one name. Where there is none, the same author and a shared file count as a new version. See [the one way in](../one-way-in.md).
+**Fix.** All spellings of a branch give one name. Where there is none, the same author and a shared file count as a new version. See [the one way in](../returns-by-construction.md).
 
 **Test.** `test_a_later_approval_replaces_only_the_same_work` in `tests/coordinator/test_returns.py`.
 

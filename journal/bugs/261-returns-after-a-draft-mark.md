@@ -6,7 +6,7 @@
 
 **Cause.** This return was the forge's own. It renewed the old requests, and took any refusal for something to wait out.
 
-**Fix.** Such a change now has an appeal, like a failed one. Any refusal that the gate sees calls it off, on record and on the origin. A draft mark also calls off a failed change. See [the one way in](../one-way-in.md).
+**Fix.** Such a change now has an appeal, like a failed one. Any refusal that the gate sees calls it off, on record and on the origin. A draft mark also calls off a failed change. See [the one way in](../returns-by-construction.md).
 
 **Test.** `test_it_stays_out_after_anything_that_would_have_withdrawn_it` in `tests/coordinator/test_returns_after_checks.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The forge renewed requests, and knew neither the change's terms nor its parents.
 
-**Fix.** That code is gone. See [the one way in](../one-way-in.md). A withdrawal also ends the requests that came while its change was out.
+**Fix.** That code is gone. See [the one way in](../returns-by-construction.md). A withdrawal also ends the requests that came while its change was out.
 
 **Test.** `tests/coordinator/test_returns_after_checks.py`. The testers' own scripts cover the rest.
 
