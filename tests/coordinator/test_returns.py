@@ -309,3 +309,14 @@ async def test_one_shared_file_is_not_enough_to_replace_a_queued_change(team, sh
     assert team.state.changes[old.id].no_return.startswith("change 3 may have replaced") == is_replaced
     await team.fail_early(old)
     assert ("old" not in await team.settle()) == is_replaced
+
+
+async def test_the_forges_late_call_off_does_not_refuse_a_new_request(team):
+    pull = await team.propose(team.host.change("A"))
+    failed = await team.fail_early(team.changes_of(pull.head)[0])
+    with team.slow_forge() as asked:
+        again = asyncio.create_task(team.approve(pull.head, APPROVER))
+        await asked.wait()
+        await team.site.ask(lambda service: service.withdraw(failed.id, "it was closed, and reopened"))
+    await again
+    assert await team.settle() == {"A"}

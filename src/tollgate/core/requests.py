@@ -104,7 +104,9 @@ class Requests:
                 )
             self._write(r.Withdrawn(now, change.id, note, by, for_check and not change.no_return))
             self._ledger.cancel_void()
-        if note != REPLACED_BY_RETRY:
+        # The forge calls a change off for what was done earlier, and judges each new request itself.
+        is_forges_call_off = change.is_called_off and change.pull and not by
+        if note != REPLACED_BY_RETRY and not is_forges_call_off:
             self.withdrawals.note(change, by)
 
     @fatal_errors
