@@ -185,8 +185,11 @@ def test_a_name_server_behind_a_nat_rule_answers_the_machines_first_datagram(tmp
     assert on_machine_and_sealed(tmp_path, command)[1] == ["[(99, b'127.0.0.1', '127.0.0.11', True)]"]
 
 
-def test_the_log_says_what_a_seal_does_not_carry(tmp_path):
-    code = "new('', socket.SOCK_DGRAM).sendto(b'', ('239.1.2.3', CLOSED))"
+@pytest.mark.parametrize("group", ["239.1.2.3", "10.9.0.255"])
+def test_the_log_says_what_a_seal_does_not_carry(tmp_path, group):
+    code = f"""
+(client := new("", socket.SOCK_DGRAM)).setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+client.sendto(b"", ("{group}", CLOSED))"""
     _, [_, note] = on_machine_and_sealed(tmp_path, python(code))
     assert "multicast" in note
     assert "`sealed = false`" in note

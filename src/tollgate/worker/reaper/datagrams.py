@@ -27,6 +27,7 @@ _TELL_OF_ERRORS: dict[int, tuple[int, int]] = {
 }
 # A datagram that meets one of these is lost, as it may be on any network.
 _MERE_LOSSES = (errno.EAGAIN, errno.ENOBUFS, errno.EMSGSIZE)
+TO_MANY = "multicast or broadcast beyond the job"
 
 
 class _Sender(NamedTuple):
@@ -68,6 +69,8 @@ class Datagrams:
                 carrier.sendto(payload, ends.address_on(link.on_machine))
                 return
             except OSError as error:
+                if error.errno == errno.EACCES and ends.family == socket.AF_INET:
+                    self._inside.limits_met.add(TO_MANY)
                 # The error may be an earlier datagram's.
                 if not self._pass_errors_on(sender, carrier, link):
                     self._refuse(protocol, ends, payload, link, error.errno)

@@ -15,7 +15,7 @@ import socket
 import time
 from functools import partial
 
-from tollgate.worker.reaper.datagrams import Datagrams
+from tollgate.worker.reaper.datagrams import TO_MANY, Datagrams
 from tollgate.worker.reaper.inside import Inside
 from tollgate.worker.reaper.interfaces import Link
 from tollgate.worker.reaper.loop import Loop
@@ -189,9 +189,9 @@ class _Keeper:
         packet = parse(data)
         if frame.startswith(_LOOPBACKS_MAC):
             self._relay.take_refusal(packet)
-        elif packet.ends.is_to_group or frame[0] & 1:
+        elif packet.ends.is_to_group:
             if packet.protocol == UDP:
-                self._inside.limits_met.add("multicast or broadcast beyond the job")
+                self._inside.limits_met.add(TO_MANY)
         elif packet.protocol == TCP:
             self._outbound.take(packet, link)
         elif packet.is_datagram:
