@@ -8,11 +8,14 @@ Every release since 0.2.0 has had new bugs in restores. In 0.7.0 a restore overt
 
 `tests/coordinator/test_restored_like_live.py` plays a seeded history on real leaders, with SQLite and git. It has stacks, outages, retries, quarantines, edits of the jobs file, failovers and a host that refuses pushes. It restores a random backup or takes over with none, up to six days later, and at times with a coordinator silent. Every change must then read the same, field by field. At the end it plays the live gate out, puts the origin back, restores, and plays that out too. Both must give each commit the same endings, and the audit must pass.
 
-On the code of 0.7.0, as reorganised in 1e6dfb28, it failed on 10 of the first 24 seeds. Those showed bugs 296, 299 and 300, a lost bar, a closed appeal that opened again, and a crash of the leader.
+On the code of 0.7.0, as reorganised in 1e6dfb28, it failed on 10 of the first 24 seeds. Those showed bugs 296, 299 and 300, a lost bar, a closed appeal that opened again, and a crash of the leader. With the fixes, 14 of seeds 1000 to 1059 failed, and then one. Each that I traced was a fault of the test, as below. In its final form it passed on 96 new seeds from 2000 on, where I stopped it. The aim was 500. A seed takes about 20 s of one core, and its history also depends on timing.
 
 My wrong guesses about the test:
 
 - At first one outage came and went for all changes. A pending verdict whose outage had just ended was then confirmed by the live gate, which had its failures, and overturned by the restored one, which had lost them. Both are right. So an outage now belongs to a commit, and ends only once.
+- A restore that comes days later makes the last round due. If the outage is still on, that round rightly fails, where the live gate's comes later and passes. So the last restore now comes late only if no appeal's outage is on.
+- The test learnt of returns from the state, and missed those that were archived first. It also gave the audit the store's indexes, where pauses go by those that clients see.
+- I expected `covers` to be the same, but a restore leaves out the commits that have landed since.
 - I expected `ended_at` to be the same. The origin has the time at which the push began, and the store the time at which it ended. That is now in the list of losses.
 
 The test does not cover tries, classes, waivers, advice, `[ci]`, etcd or a real forge. `test_what_comes_back.py` makes each field of `State`, `Change` and `Appeal` say how it comes back, and holds the list of losses to the manual's.
