@@ -137,6 +137,7 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [k-withdrawal-ahead-wipes-out-failures](k-withdrawal-ahead-wipes-out-failures.md): A withdrawal ahead wiped out a change's failures
 - [new-local-main-is-one-name](new-local-main-is-one-name.md): One person's approval from a local `main` kept another's change from returning (0.8.0)
 - [new-edit-of-the-jobs-ends-appeals](new-edit-of-the-jobs-ends-appeals.md): An edit of the server's jobs left a wrong verdict standing (0.8.0)
+- [new-appeal-dropped-after-a-pass](new-appeal-dropped-after-a-pass.md): An appeal was dropped just after its tree had passed (0.8.0)
 
 ## Lost builds and stalls
 

@@ -422,7 +422,8 @@ class Simulation:
 
     def _drain(self) -> None:
         world, last_progress, has_rested = self.world, self.world.time, False
-        for rounds in range(2 * CALM_ROUNDS):
+        rounds = 0
+        while rounds < 2 * CALM_ROUNDS:
             # Rebuilds of a confirmed hang each take a whole limit. Nothing else gets the second half.
             has_other_work = any(each.purpose != "rebuild" for each in world.state.live())
             if rounds >= CALM_ROUNDS and (world.state.queue or world.referee.pending.open or has_other_work):
@@ -443,9 +444,20 @@ class Simulation:
                 if not (self._may_proofs_rest() and self._idle_until(last_progress + longest_rest)):
                     break
                 has_rested = True
+            rounds += len(world.log) > index or not self._waits_out_a_learnt_limit()
             world.time += CALM_ROUND_SECONDS
         raise AssertionError(
             f"the queue does not drain: {world.state.queue}, paused: {world.gate.pauses.reason}"
+        )
+
+    def _waits_out_a_learnt_limit(self) -> bool:
+        """The storm's passes may take so long that each of the first change's hangs costs half an hour."""
+        world = self.world
+        return any(
+            HANG_AFTER_SECONDS < world.time - job.began_at < job.held.limit.length < FIXED_LIMIT_SECONDS
+            for job in self._workers.jobs
+            if job.held.limit and (build := world.state.builds.get(job.run.build))
+            if build.kind == "chain" and world.state.is_awaited(build.change)
         )
 
     def _may_proofs_rest(self) -> bool:

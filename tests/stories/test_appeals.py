@@ -50,6 +50,18 @@ def wins_its_appeal(gate, name="B"):
         gate.passes(*gate.rebuilds)
 
 
+def test_a_round_whose_tree_has_passed_outlasts_the_three_days_of_waiting(begin):
+    gate = begin()
+    failed = fails_in_trouble(gate)
+    gate.play()
+    trouble_ends(gate)
+    gate.next_round()
+    gate.passes(*gate.rebuilds)
+    gate.wait(DAY + THRESHOLDS.appeal_grace_seconds)
+    gate.hears_appeals()
+    assert failed.confirmation == "overturned"
+
+
 def test_a_broken_change_costs_four_builds_over_a_day(begin, policy):
     gate = begin(policy)
     gate.approve("A")

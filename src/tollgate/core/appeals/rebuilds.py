@@ -82,7 +82,7 @@ class Rebuilds:
             self._count_held()
         now = self._ledger.now
         while self._deadlines and self._deadlines[0][0] <= now:
-            if (id := heapq.heappop(self._deadlines)[1]) in self._pending:
+            if (id := heapq.heappop(self._deadlines)[1]) in self._pending or self._is_promising(id):
                 heapq.heappush(self._deadlines, (now + self._state.thresholds.appeal_grace_seconds, id))
             else:
                 self.give_up(id, "")
@@ -203,6 +203,13 @@ class Rebuilds:
             self._trying[id] = None
         elif appeal.rounds and id not in self._live:
             self._schedule(id, appeal)
+
+    def _is_promising(self, id: int) -> bool:
+        """A round whose tree has passed gets its time once more, since the verdict is likely to be wrong."""
+        appeal, limits = self._state.appeals.get(id), self._state.thresholds
+        if not (appeal and appeal.opening) or appeal.passes_lacking(limits) > limits.passes_to_overturn:
+            return False
+        return self._ledger.now < appeal.rounds[-1] + 2 * limits.appeal_grace_seconds
 
     def _adopt(self, id: int, appeal: Appeal) -> None:
         state = self._state
