@@ -6,7 +6,7 @@
 
 **Cause.** The deadline did not ask how the round was going.
 
-**Fix.** A round whose opening build has passed gets three more days, once, unless its failures outweigh its passes.
+**Fix.** A round whose opening build has passed gets three more days, once, unless its score has fallen as far as would end a round. A first draft asked for a score of zero or more, and the same storm dropped a sound tree at -3, since long builds that were stopped count as failures.
 
 **Test.** `test_a_round_whose_tree_has_passed_outlasts_the_three_days_of_waiting`, and seed 17 of `--appeals` under `classic`.
 

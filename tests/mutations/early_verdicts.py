@@ -62,8 +62,8 @@ LISTED = {
         ("a pending verdict lapses", "if at <= now]", "if False]"),
         (
             "no last round ends a proof",
-            "(self._deadlines)[1]) in self._pending:",
-            "(self._deadlines)[1]) < 0:",
+            "(self._deadlines)[1]) in self._pending or",
+            "(self._deadlines)[1]) < 0 or",
         ),
         ("a full pool does not starve a proof", "self._overdue if may_start else ()", "()"),
     ],

@@ -207,9 +207,10 @@ class Rebuilds:
     def _is_promising(self, id: int) -> bool:
         """A round whose tree has passed gets its time once more, since the verdict is likely to be wrong."""
         appeal, limits = self._state.appeals.get(id), self._state.thresholds
-        if not (appeal and appeal.opening) or appeal.passes_lacking(limits) > limits.passes_to_overturn:
+        if not (appeal and appeal.opening):
             return False
-        return self._ledger.now < appeal.rounds[-1] + 2 * limits.appeal_grace_seconds
+        has_fallen = appeal.passes_lacking(limits) >= limits.passes_to_overturn + limits.fall_a_round
+        return not has_fallen and self._ledger.now < appeal.rounds[-1] + 2 * limits.appeal_grace_seconds
 
     def _adopt(self, id: int, appeal: Appeal) -> None:
         state = self._state
