@@ -28,6 +28,16 @@ These are processor seconds, each from one run on a busy machine, where the same
 
 Reading found two more. Each withdrawal searched all open appeals, and each step worked out two times for every pending verdict. A step still goes through those, but only to take a minimum.
 
+The first index of parents asked `may_bring` for each commit. That was linear, and so passed the counts, but its calls made an older, timed test of a deep stack fail under load.
+
+## On real processes
+
+Each of these is one run of a tester's script on a busy machine, with `benchmarks/turn_meter`.
+
+- A stack of about 900 with 500 changes on its top failed and was confirmed in one term. The longest turn took 0.66 s, in the assembler's search for shared commits. The leader held 750 MiB.
+- A mixed load of 5,000 approvals, with failovers and two restores, passed its audit. No turn took 0.3 s.
+- Release 0.7.0 was left in its third term over an urgent stack of 914. `tollgate up` of this release ended after 57 s, the stack read as merged, and the audit passed.
+
 ## What is left
 
 - Each change that arrives by a push from outside has its own record, which rewrites the list of every layer above it. That is cubic: 7 s for a stack of 1,000, in turns of 20 ms. The test expects that failure.

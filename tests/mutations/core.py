@@ -113,7 +113,7 @@ LISTED = {
         ("a key is taken once", "if key in state.keys:", "if False:"),
         ("a key names one commit", "if change.commit != commit:", "if False:"),
         ("a commit inside a queued change is refused", "if bringing := ", "if bringing := [] and "),
-        ("a contained change is a parent", "for commit in approval.covers:", "for commit in ():"),
+        ("a contained change is a parent", "for each in approval.covers for", "for each in () for"),
         ("no withdrawal during its push", "if state.landing and change.id in", "if False and change.id in"),
         ("no promotion during a push", "if self._state.landing:", "if False:"),
         ("a promotion takes parents along", "state.with_parents(change)", "[change]"),

@@ -287,10 +287,9 @@ def needs_of(state: State, approval: Approval) -> tuple[int, ...]:
     changes, needs = state.changes, set(approval.needs)
     if approval.after is not None and approval.after in changes:
         needs.add(approval.after)
-    for commit in approval.covers:
-        needs.update(
-            id for id in state.indexes.queued.get(commit, ()) if state.may_bring(changes[id], commit)
-        )
+    queued, holders = state.indexes.queued, state.holders
+    # A change is nearly always the first holder of its own commit, so that search ends at once.
+    needs.update(id for each in approval.covers for id in queued.get(each, ()) if id in holders.get(each, ()))
     return tuple(sorted(id for id in needs if id not in changes or changes[id].state != "merged"))
 
 
