@@ -108,8 +108,10 @@ async def show(gate: Gate, change: int) -> None:
     if view.get("confirmation") == "pending":
         say("The verdict came before the full proof, so that others need not wait. That proof is running.")
     if view.get("may_return"):
+        when = "If its failure turns out not to be its own"
+        when = "Once the pending check has passed" if view.get("left_for_check") else when
         say(
-            "If its failure turns out not to be its own, the gate queues it again by itself."
+            f"{when}, the gate queues it again by itself."
             f" To prevent that, run {gate.command(f'withdraw {change}')}."
         )
     if advice := view.get("advice"):

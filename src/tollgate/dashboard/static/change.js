@@ -15,6 +15,7 @@ const ACTIONS_MS = 300;
 const SEARCHING = "The gate is still checking whether another change is involved, as workers become spare.";
 const PENDING = "The verdict came before the full proof, so that others need not wait. That proof is running.";
 const MAY_RETURN = "If its failure turns out not to be its own, the gate queues it again by itself. Withdraw it to prevent that.";
+const AWAITS_CHECK = "Once the pending check has passed, the gate queues it again by itself. Withdraw it to prevent that.";
 
 export function changePage(id) {
   const [top, bottom] = [h("div.stack"), h("div.stack")];
@@ -91,7 +92,7 @@ function summary(change, causes, holdUp, status, actions, later) {
     reasons(change, causes),
     advice && h("p.dim", {}, advice),
     change.confirmation === "pending" && h("p.banner.amber.pending", {}, PENDING),
-    change.may_return && h("p.dim", {}, MAY_RETURN),
+    change.may_return && h("p.dim", {}, change.left_for_check ? AWAITS_CHECK : MAY_RETURN),
     facts({
       Author: change.author && authorLink(change.author),
       Position: change.position && count(change.position),
