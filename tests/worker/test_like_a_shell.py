@@ -266,7 +266,9 @@ async def test_a_stopped_job_may_clear_up_as_another_account_and_over_the_networ
         service.bind(("127.0.0.1", 0))
         service.setblocking(False)
         unlock = f"{AS_NOBODY} bash -c 'echo unlock >/dev/udp/127.0.0.1/{service.getsockname()[1]}'"
-        job, _ = start(tmp_path, f'trap "{unlock}; exit" TERM; touch $OUTSIDE/started; sleep 600')
+        # A trap waits for the command under way, so that must have begun when the signal comes.
+        waits = "sh -c 'echo >$OUTSIDE/started; exec sleep 600'"
+        job, _ = start(tmp_path, f'trap "{unlock}; exit" TERM; {waits}')
         await until((tmp_path / "started").exists)
         job.cancel()
         with pytest.raises(asyncio.CancelledError):
