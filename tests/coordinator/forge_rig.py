@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import secrets
 import time
 from unittest import mock
@@ -104,7 +105,8 @@ class Forge:
         self.delay = self._nothing
 
     def now(self):
-        return time.time() + self.ahead
+        """The gate keeps milliseconds, and a finer time could put an earlier event after one of its own."""
+        return math.floor((time.time() + self.ahead) * 1000) / 1000
 
     def skip(self, seconds):
         """Dates what follows so much later."""
