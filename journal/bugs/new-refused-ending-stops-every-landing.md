@@ -6,10 +6,12 @@
 
 **Cause.** An ending is the message of a commit that every later push carries, and it held titles and tests' names as they were. So did the fence, with the reasons for pauses.
 
-**Fix.** Both write people's words as JSON escapes, so the format is the same to any reader of JSON. A title that goes to main is still plain there, so the host can refuse that change.
+**Still open.** One fix was built, and undone.
 
-Base64 was rejected, since a long text of it holds any three letters by chance. Compressed hex would have broken every reader. Leaving the text out would have lost it in a restore.
+It wrote people's words as JSON escapes, which any reader of JSON undoes (`experiments/opaque_json.py`). The tester's case then held. But it worked by hiding the text from the host's rules. One of the tester's two variants was a token in a test's name, which the host's scan for secrets had rightly refused. With the escapes, that token would have reached the origin for good, where anyone who can fetch reads it, and the operator's scan would have said nothing. A stop that names its cause is the lesser harm.
 
-**Test.** `test_no_words_in_an_ending_or_an_order_can_make_the_host_refuse_the_fence`, in `tests/coordinator/test_outbox.py`.
+Base64 was rejected before that, since a long text of it holds any three letters by chance. It has the same fault.
 
-**Cost.** Such text takes six bytes a character before git compresses it. `git log --grep` no longer finds it, and nor does a host's scan for secrets.
+**Left to try.** Once the host refuses a push of endings, halve it to the one at fault, and write that one without its free text. A restore then loses that text, but not the ending. The approval's key needs a digest in its place.
+
+**Test.** `test_a_change_whose_title_the_host_refuses_can_be_withdrawn_and_the_next_lands`, in `tests/coordinator/test_outbox.py`, is an expected failure.

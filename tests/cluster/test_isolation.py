@@ -5,7 +5,6 @@ import socket
 
 from tests.cluster.harness import refusal
 from tests.cluster.test_deployment import deploy  # noqa: F401
-from tests.git.rig import unescaped
 from tollgate.local.git_server import is_outside_sandboxes
 
 RUN_PROBE = "[ ! -e probe.sh ] || sh probe.sh || exit;"
@@ -97,5 +96,5 @@ def test_no_credential_that_a_job_prints_is_kept(gate, project):
     (tokens / "git-credentials").write_text("http://ci:made-up@127.0.0.1:1\n")
     change = api.verdict(api.approve(project.branch("a")))
     assert "***\nFAILED http://***@127.0.0.1:1" in gate.cli("logs", change["id"]).stdout
-    told = str([api.get("/v1/events"), change]) + unescaped(project.origin_git("log", "--all", "--patch"))
+    told = str([api.get("/v1/events"), change]) + project.origin_git("log", "--all", "--patch")
     assert "made-up" not in told and api.token not in told

@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import json
 import os
-import re
 import resource
 import subprocess
 from collections.abc import AsyncIterator, Iterator, Mapping
@@ -189,8 +188,3 @@ def full_disk() -> Iterator[None]:
 
 def _data(text: str) -> str:
     return f"data {len(text.encode())}\n{text}\n"
-
-
-def unescaped(log: str) -> str:
-    """The gate's own commits have people's words as JSON escapes."""
-    return re.sub(r"\\u([0-9a-f]{4})", lambda found: chr(int(found[1], 16)), log)

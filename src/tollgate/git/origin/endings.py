@@ -15,7 +15,6 @@ from tollgate.core.model import Aftermath, Ending
 from tollgate.core.quarantine.model import Listing
 from tollgate.git.command import Run
 from tollgate.git.objects import Objects
-from tollgate.git.origin import opaque_json
 from tollgate.migrate.endings import decode_endings
 
 # The id lets a reader skip, unread, the commits that tell only of older changes.
@@ -25,7 +24,7 @@ COMMITS_AT_ONCE = 1000
 
 def write_endings(objects: Objects, parent: str | None, endings: Sequence[Ending]) -> str:
     highest = max(ending.change.id for ending in endings)
-    message = f"{_SUBJECT}{highest}\n\n{opaque_json.encode(_with_each_list_once(endings), Ending)}\n"
+    message = f"{_SUBJECT}{highest}\n\n{msgspec.json.encode(_with_each_list_once(endings)).decode()}\n"
     return objects.write_commit(None, [parent] if parent else [], message)
 
 

@@ -16,7 +16,6 @@ from tollgate.git.mirror import squash_history as history
 from tollgate.git.mirror.mirror import FENCE, Mirror
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.objects import Objects
-from tollgate.git.origin import opaque_json
 
 VERSION: Final = 8
 
@@ -126,7 +125,7 @@ class FenceCommit(Struct, frozen=True):
 
 def write_fence(objects: Objects, fence: Fence, squash_history: str | None) -> FenceCommit:
     fence = msgspec.structs.replace(fence, version=VERSION)
-    message = f"Tollgate's fence {secrets.token_hex(8)}\n\n{opaque_json.encode(fence, Fence)}\n"
+    message = f"Tollgate's fence {secrets.token_hex(8)}\n\n{msgspec.json.encode(fence).decode()}\n"
     parents = [parent for parent in (squash_history, fence.endings) if parent]
     return FenceCommit(fence, objects.write_commit(None, parents, message), squash_history)
 
