@@ -246,12 +246,12 @@ async def test_pauses_of_the_gates_own_are_told_behind_an_admins(site, hook, mon
     await end(site, "A")
     await site.ask(lambda service: service.pause("freeze"))
     kinds = "forge", "too_few_workers"
-    engine.submit(lambda gate, _: [gate.pauses.begin(Pause(kind, "why")) for kind in kinds])
+    engine.submit(lambda gate, _: (gate.pauses.begin(Pause("forge", "why")), gate.pool_changed(0, 0)))
     await resume(site)
     await receiver.hears("merged 1", "paused freeze", "resumed freeze")
     assert pauses_heard(receiver, "resumed")["admin"]["still_paused"]
     assert len({pauses_heard(receiver, "paused")[kind]["pause"]["id"] for kind in kinds}) == 2
-    engine.submit(lambda gate, _: gate.pauses.end("too_few_workers"))
+    engine.submit(lambda gate, _: gate.pool_changed(4, 2))
     await until(lambda: "too_few_workers" in pauses_heard(receiver, "resumed"))
     assert "forge" not in pauses_heard(receiver, "resumed")
 

@@ -175,9 +175,11 @@ def _repeats(rebuild: Build, verdict: Build, jobs_changed_at: int) -> bool:
     if verdict.planned["index"] < jobs_changed_at and rebuild.planned["job"] != verdict.planned["job"]:
         is_whole = rebuild.planned["base"] == verdict.planned["base"] and not rebuild.planned.get("only")
         return is_whole and rebuild.tree == verdict.tree
-    if rebuild.candidate is verdict.candidate and rebuild.candidate and rebuild.candidate.is_edit:
+    is_of_edit = rebuild.candidate is verdict.candidate and rebuild.candidate and rebuild.candidate.is_edit
+    if is_of_edit and rebuild.planned["job"] != verdict.planned["job"]:
         # A chain build of an edit passes only once both sets of jobs have, whichever of them it ran itself.
-        return bool(rebuild.planned["kind"] == "chain")
+        is_whole = rebuild.planned["kind"] == "chain" and not (rebuild.skipped or rebuild.planned.get("only"))
+        return is_whole and rebuild.tree == verdict.tree
     names = ("job", "shards") if rebuild.candidate is verdict.candidate else ("job", "base", "shards")
     is_alike = all(rebuild.planned[name] == verdict.planned[name] for name in names)
     is_alike &= rebuild.skipped <= verdict.skipped
