@@ -4,6 +4,9 @@ import pytest
 
 from tests.audit.appeal import Appeal
 from tests.audit.story import Story
+from tollgate.audit.appeals import AppealChecks
+from tollgate.audit.findings import Findings
+from tollgate.audit.history import History
 from tollgate.audit.proofs import EARLIER_PROOF
 
 TOO_FEW = "too few passes of its tree, or by replayed ones"
@@ -46,3 +49,19 @@ def test_two_more_passes_make_up_for_a_failure(tmp_path):
 def test_a_doctored_appeal_is_caught(tmp_path, how, breach):
     Appeal(story := Story(tmp_path), **how).tell()
     assert any(breach in each.text for each in story.audit().breaches)
+
+
+@pytest.mark.parametrize(
+    ("told", "may_return"),
+    [
+        ({"state": "merged"}, False),
+        ({"state": "withdrawn"}, False),
+        ({"state": "withdrawn", "left_for_check": True}, True),
+    ],
+)
+def test_what_a_restore_brought_back_returns_only_from_a_failure_or_a_check(told, may_return):
+    history, findings = History(trimmed=False), Findings()
+    checks, approval = AppealChecks(history, findings), {"id": 1, "commit": "c", "key": "k", "pull": 7}
+    history.apply({"type": "recovered", "index": 1, "at": 0, "ending": {"change": approval | told}})
+    checks.check({"type": "approved", "index": 2, "approval": approval | {"id": 2, "retry_of": 1}})
+    assert (not findings.breaches) == may_return

@@ -136,9 +136,8 @@ class AppealChecks:
             return
         is_wanted = self._has_had_no_proof(failed) or approval.get("pull")
         is_same = _work_of(approval) == _work_of(failed.approval) and is_wanted
-        is_out = (
-            failed.state == "failed" or failed.ending.get("for_check") or failed.ending["type"] == "recovered"
-        )
+        recovered = failed.ending["ending"]["change"] if failed.ending["type"] == "recovered" else {}
+        is_out = failed.state == "failed" or failed.ending.get("for_check") or recovered.get("left_for_check")
         self._require("returned", is_same and is_out, f"{what}, as other work or unasked")
         if failed.ending["type"] != "recovered":
             latest = max(self._approved_at.get(each, 0) for each in _work_of(approval))
