@@ -189,6 +189,8 @@ A "target" or an "aim" is a figure that the project set out to reach, and "the f
 ## The pool and checkouts
 
 - [placement](placement.md): Who places builds. *Current.*
+- [crowded-hosts](crowded-hosts.md): When a side build is stopped for its neighbours' sake. *Current.*
+- [silent-mounts](silent-mounts.md): What a worker does about a mount that does not answer. *Current.*
 - [machine-link](machine-link.md): One link for each machine, and what a large pool costs. *Current.*
 - [worker-layout](worker-layout.md): The modules of the worker, the pool and git, their old names, and why the code got no shorter. *Current.*
 - [machine-health](machine-health.md): Telling a bad machine from a bad day. *Current.*

@@ -694,6 +694,10 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 
 ## The pool, cells and workers
 
+- [317-dead-mount-freezes-workers](317-dead-mount-freezes-workers.md): A dead mount that no job used froze every worker of the machine
+- [318-side-build-fills-its-machine](318-side-build-fills-its-machine.md): A try that filled its machine stopped the queue, or failed a good change
+- [320-frozen-reaper-holds-the-queue](320-frozen-reaper-holds-the-queue.md): A frozen reaper held the queue, while its worker counted as live
+- [321-wait-for-a-turn-reads-as-running](321-wait-for-a-turn-reads-as-running.md): A job that waited for another gate's job read as running
 - [091-sick-cell-keeps-workers](091-sick-cell-keeps-workers.md): A cell that was cut off, or had a full disk, kept its workers
 - [092-second-process-takes-name](092-second-process-takes-name.md): With two cells, a second process took a worker's name
 - [093-hang-repeats-on-one-machine](093-hang-repeats-on-one-machine.md): A hang was retried on the same machine, once for each of its workers

@@ -49,7 +49,11 @@ LISTED = [
     (
         "worker/shard.py",
         (CLUSTER, "tests/forge/test_pull_requests.py"),
-        ("a job's own secrets are masked", "self._mask.cover(named, os.environ)", "pass"),
+        (
+            "a job's own secrets are masked",
+            "await unless_stuck(lambda: self._mask.cover(self._named, os.environ))",
+            "pass",
+        ),
         ("a log is masked", "JobLog(start.log_bytes, self._mask)", "JobLog(start.log_bytes)"),
         ("a test's name is masked", "self._mask.name(result.test)", "result.test"),
         ("a symptom is masked", "seconds, self._mask.name(test))", "seconds, test)"),

@@ -339,6 +339,16 @@ def test_a_head_that_does_not_move_for_three_runs_is_named_with_its_cause(gate):
     gate.play()
 
 
+def test_a_shard_that_waits_for_its_turn_is_not_said_to_run(gate):
+    taught(gate)
+    gate.approve("B")
+    world = gate.world
+    world.gate.shard_prepares(world.now, gate.run("AB").build, 0, True)
+    gate.wait(3.1 * world.state.trend.run_seconds + 30)
+    assert "has not begun" in stall(gate) and "its turn on that host" in stall(gate)
+    gate.play()
+
+
 class Forgiving(Classic):
     def plan(self, planner):
         try:

@@ -118,7 +118,7 @@ async def test_a_turn_lasts_until_what_the_job_left_has_been_deleted(tmp_path, a
 
 async def test_a_job_that_fails_while_memory_runs_out_runs_again_alone(tmp_path, monkeypatch):
     (counters := tmp_path / "vmstat").write_text("oom_kill 7\n")
-    monkeypatch.setattr("tollgate.worker.shell.runner.KERNEL_COUNTERS", counters)
+    monkeypatch.setattr("tollgate.worker.shell.shortages.KERNEL_COUNTERS", counters)
     runner, output = shell_runner(tmp_path / "job", "echo killed; exit 137"), bytearray()
 
     def count_a_kill(data):

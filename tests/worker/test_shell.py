@@ -20,7 +20,7 @@ from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.reaper import reaper
 from tollgate.worker.runner import JobResult
 from tollgate.worker.sandbox.isolation import Isolation
-from tollgate.worker.shell import runner
+from tollgate.worker.shell import process, runner
 
 # A child that ignores SIGTERM, and a daemon in a session of its own whose parent has gone.
 BROOD = f"""
@@ -330,4 +330,20 @@ async def test_a_job_is_told_that_it_is_ci(tmp_path, monkeypatch, given, seen):
 async def test_a_job_runs_under_a_python_that_was_built_for_an_old_c_library(tmp_path, monkeypatch):
     monkeypatch.delattr(os, "memfd_create", raising=False)
     monkeypatch.setattr("tollgate.worker.shell.process._idle", [])
+    assert await start(tmp_path, "true")[0] == JobResult(True)
+
+
+@pytest.mark.parametrize("is_idle", [True, False])
+async def test_a_frozen_reaper_is_replaced_and_its_job_has_no_verdict(tmp_path, monkeypatch, is_idle):
+    job, _ = start(tmp_path, BROOD + "until test -e $OUTSIDE/end; do sleep 0.02; done", lease=5)
+    frozen = psutil.Process(await reaper_of(tmp_path))
+    if is_idle:
+        (tmp_path / "end").touch()
+        await job
+    frozen.suspend()
+    with monkeypatch.context() as patch:
+        patch.setattr(process, "FROZEN_SECONDS", 0)
+        with pytest.raises(TollgateError, match="froze"):
+            await (start(tmp_path, "true", lease=5)[0] if is_idle else job)
+    assert not (alive(frozen.pid) or survivors(tmp_path))
     assert await start(tmp_path, "true")[0] == JobResult(True)

@@ -8,12 +8,16 @@ from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from itertools import count
 
+from msgspec.structs import replace
+
 from tollgate.base.config import Config
 from tollgate.core.model import Build, Seat
-from tollgate.core.outcomes import Failed, Lost, Passed, Ran
+from tollgate.core.outcomes import Failed, Lost, Passed, Ran, ShardOutcome, TimedOut
 from tollgate.core.side_builds.model import GAVE_WAY
 from tollgate.pool.choice import choose_stand_in
 from tollgate.pool.commands import CommandWriter
+from tollgate.pool.crowded_hosts import CrowdedHosts
+from tollgate.pool.hosts import host_of
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.labels import Labels
 from tollgate.pool.machine_health import MachineHealth
@@ -21,7 +25,7 @@ from tollgate.pool.placement import PlacedShard, Placement, Placements, Request,
 from tollgate.pool.roster import Roster
 from tollgate.pool.stock import Worker
 from tollgate.protocol.connection import silence_seconds
-from tollgate.protocol.messages import Held, Report, Stop, WorkerCommand
+from tollgate.protocol.messages import ALL_THE_ROOM, Held, Report, Stop, WorkerCommand
 
 # A worker has these shares of its lease to accept an offer, and to come back after hanging up.
 ACCEPT_SHARE = 0.5
@@ -29,6 +33,8 @@ RETURN_SHARE = 0.25
 # A job may itself cause its worker's notice of a shutdown. Each tree is excused so many of those, among the
 # last so many.
 EXCUSED_NOTICES, REMEMBERED_NOTICES = 2, 10_000
+# From this build of a tree on, a loss is no longer put down to chance.
+TELLING_ATTEMPT = 3
 
 # It takes a cell, one of its workers, and the command for that worker.
 Send = Callable[[str, str, WorkerCommand], None]
@@ -79,6 +85,7 @@ class WorkerReconciler:
         self.roster = Roster(config.shards, config.voting_jobs)
         self.roster.learn_labels({*config.job_limits.labels})
         self.placements = Placements()
+        self.crowded_hosts = CrowdedHosts(self.roster, self.placements, self.lose)
         self.handover = Handover(epoch, self._lease)
         least_workers = max(config.queue.min_workers or 0, config.shards)
         self._health = MachineHealth(self.roster, listener.changes_in, least_workers)
@@ -183,6 +190,7 @@ class WorkerReconciler:
         self._now = now = self._now + seconds
         self.roster.tick(now)
         self._health.tick(now)
+        self.crowded_hosts.tick(now)
         self.commands.precautions.forget_old(now)
         for name, (deadline, blame) in list(self._absent_until.items()):
             if deadline <= now:
@@ -287,6 +295,8 @@ class WorkerReconciler:
             self._listener.symptom_seen(placement.build, symptom)
         if (outcome := held.outcome) is None:
             return
+        if not (placement.is_side_build or shard in placement.leaving):
+            outcome = self._allowing_for_side_builds(placement, held, outcome)
         if not isinstance(outcome, Lost):
             self._note_end(placement, shard, outcome)
         elif shard in placement.leaving:
@@ -297,6 +307,31 @@ class WorkerReconciler:
         self._listener.shard_reported(placement.build, shard, seat, outcome, held.greeted_by)
         if not placement.is_side_build and self.commands.relearn_limit(held):
             self._to_compare += self.placements.by_worker
+
+    def _allowing_for_side_builds(
+        self, placement: Placement, held: Held, outcome: ShardOutcome
+    ) -> ShardOutcome:
+        """Stops those that may have caused the outcome. A loss beside one is then nobody's fault.
+
+        The worker has already made a loss of any failure that a shortage may explain.
+        """
+        host = host_of(self.roster.workers[placement.seats[held.shard].worker].report)
+        if isinstance(outcome, TimedOut):
+            # It counts, since it takes several to fail a change, and the next has no such neighbour here.
+            self.crowded_hosts.clear(host)
+        if not isinstance(outcome, Lost) or outcome.fault == "server":
+            return outcome
+        if outcome.fault == "nobody" and ALL_THE_ROOM not in outcome.needs:
+            return outcome
+        is_telling = placement.request is not None and placement.request.dispatch.attempt >= TELLING_ATTEMPT
+        # A tree that no machine can build must not go round a large pool, and stop every side build in it.
+        if self.crowded_hosts.clear(host) and not (is_telling and outcome.fault == "tree"):
+            return Lost(fault="nobody", why=f"{outcome.why} (beside a side build)", needs=outcome.needs)
+        neighbours = self.roster.hosts.workers[host].values()
+        if is_telling and outcome.fault == "machine" and any(each.report.taken for each in neighbours):
+            # Another gate stops its side builds only for a job that runs alone.
+            self.commands.note_lack(held, replace(outcome, needs=(ALL_THE_ROOM,)), self._now)
+        return outcome
 
     def _note_loss(self, placement: Placement, held: Held, lost: Lost) -> None:
         self._mark_lost(placement)

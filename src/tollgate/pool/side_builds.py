@@ -114,13 +114,14 @@ class SideBuildScheduler:
         return False
 
     def _unfit_for(self, dispatch: Dispatch) -> Iterator[Worker]:
-        """Those that can't seal a try, and those on whose hosts it would keep another job waiting."""
+        """Those that can't seal a try, and those on whose hosts it could delay or harm another job."""
         hosts, aside = self._roster.hosts, dispatch.side_build
         assert aside is not None
         yield from self._roster.without_seal if aside.is_try else ()
         runs_alone = not (aside.is_try or all(job.asks_for_seal for job in aside.jobs))
         for host in {
             *hosts.with_a_lone_job,
+            *self._reconciler.crowded_hosts.closed,
             *filter(self._has_other_work, hosts.workers if runs_alone else ()),
         }:
             yield from hosts.workers[host].values()

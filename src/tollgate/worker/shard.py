@@ -28,6 +28,7 @@ from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.link.machine_link import MachineLink
 from tollgate.worker.logs import JobLog, RunLog
 from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, Runner, runner_named
+from tollgate.worker.sandbox.planning import unless_stuck
 from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.secrets.masking import Mask
 from tollgate.worker.watchdog import Symptoms, Watchdog, short_name
@@ -90,9 +91,8 @@ class Shard:
         report: Callable[..., None],
     ) -> None:
         """`report` takes the fields of `Held` that have changed."""
-        named = start.secrets.with_those_of(start.job)
+        self._named = named = start.secrets.with_those_of(start.job)
         self._mask = Mask(host.sandbox.secrets(" ".join(named.commands)), workspace.checkout)
-        self._mask.cover(named, os.environ)
         self.log = JobLog(start.log_bytes, self._mask)
         self.watchdog = Watchdog(start)
         self._start = start
@@ -114,6 +114,7 @@ class Shard:
     async def run(self) -> Ended:
         """An exception means that the shard has no result. `packs/faults.py` says whose fault each is."""
         try:
+            await unless_stuck(lambda: self._mask.cover(self._named, os.environ))
             self._runner = self._make_runner(self._assignment())
             if isinstance(self._start, StartTry):
                 self._require_seal(self._runner)

@@ -144,4 +144,10 @@ def _describe_live(build: Build, now: float, branch: str) -> str:
     shard = min(silent or set(build.shard_numbers) - ended)
     state = "has gone silent" if silent else "has not ended"
     running = _roughly(now - build.started_at)
+    if build.began.get(shard, 0) is None:
+        return (
+            f"{name} has had its workers for {running}, but its shard {shard} on {build.seat(shard).machine}"
+            " has not begun. It waits for its checkout, or for its turn on that host, where a job of any"
+            " gate that is not sealed runs alone"
+        )
     return f"{name} has run for {running}, and its shard {shard} on {build.seat(shard).machine} {state}"

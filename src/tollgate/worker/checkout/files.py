@@ -37,12 +37,19 @@ def remove(path: Path, parent: int | None = None) -> None:
             raise OSError(f"{path} is too deep to remove") from None
         except PermissionError:
             # Some build tools leave read-only directories.
-            os.chmod(path, stat.S_IRWXU, dir_fd=parent)
-            for _, folders, _, descriptor in os.fwalk(path, dir_fd=parent):
-                for name in folders:
-                    if stat.S_ISDIR(os.lstat(name, dir_fd=descriptor).st_mode):
-                        os.chmod(name, stat.S_IRWXU, dir_fd=descriptor)
+            _unlock_folders(path, parent)
             shutil.rmtree(path, dir_fd=parent)
+
+
+def _unlock_folders(top: Path | str, parent: int | None) -> None:
+    """`os.fwalk` looks at what each link leads to, which may be a mount that does not answer."""
+    os.chmod(top, stat.S_IRWXU, dir_fd=parent)
+    descriptor = os.open(top, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=parent)
+    try:
+        for name in [each.name for each in os.scandir(descriptor) if each.is_dir(follow_symlinks=False)]:
+            _unlock_folders(name, descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def clear(folder: Path, paths: Iterable[Path]) -> None:

@@ -6,6 +6,7 @@ import os
 import resource
 import shutil
 import stat
+import struct
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -17,7 +18,11 @@ MS_BIND, MS_REC = 1 << 12, 1 << 14
 # A larger file is read-only, where a smaller one would be copied.
 LARGEST_COPY_BYTES = 2**20
 NEVER_SKIPPED = ("stage", "own_root", "bar_sockets", "use_stand_in")
+# These never follow their link, which may lead into a mount that does not answer.
+ON_LINKS = ("link", "copy_link", "fix_link")
 MNT_DETACH = 2
+# This call came with Linux 5.12, and has the same number on every processor.
+MOUNT_SETATTR, AT_FDCWD, AT_RECURSIVE = 442, -100, 0x8000
 # Where the machine's root is, until the job's own has been set up.
 OLD_ROOT = "/.tollgate-machine"
 libc = ctypes.CDLL(None, use_errno=True)
@@ -43,7 +48,7 @@ class Mounter:
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         # The paths as they are on the machine, before any mount covers them.
         self._originals: dict[str, str] = {}
-        for path in {path for _, path, _ in steps}:
+        for path in {path for action, path, _ in steps if action not in ON_LINKS}:
             with contextlib.suppress(OSError):
                 self._originals[path] = f"/proc/self/fd/{os.open(path, os.O_PATH)}"
 
@@ -212,6 +217,19 @@ class Mounter:
                 if path.startswith(f"{folder}/"):
                     self.make(path)
 
+    def read_blindly(self, mount_point: str) -> None:
+        """It asks nothing of the file system there, which does not answer."""
+        _bind_blindly(str(self._original(mount_point)), mount_point)
+        wanted = struct.pack("4Q", MS_RDONLY, 0, 0, 0)
+        where = AT_FDCWD, os.fsencode(mount_point), AT_RECURSIVE
+        check(libc.syscall(MOUNT_SETATTR, *where, wanted, ctypes.c_size_t(len(wanted))), mount_point)
+
+    def hide_blindly(self, mount_point: str) -> None:
+        try:
+            _bind_blindly("empty", mount_point)
+        except NotADirectoryError:
+            self._cover(mount_point, b"")
+
     def seal(self, mount_point: str) -> None:
         _make_read_only(mount_point)
 
@@ -334,6 +352,20 @@ def _is_easy_to_copy(file: Path) -> bool:
 
 def _bind(source: str, target: str) -> None:
     _mount(source, target, flags=MS_BIND | MS_REC)
+
+
+def _bind_blindly(source: str, target: str) -> None:
+    """Makes the target if it is missing. Only the refusal of a folder tells that the source is a file."""
+    try:
+        _bind(source, target)
+    except FileNotFoundError:
+        Path(target).mkdir(parents=True)
+        try:
+            _bind(source, target)
+        except NotADirectoryError:
+            Path(target).rmdir()
+            Path(target).touch()
+            _bind(source, target)
 
 
 def _make_read_only(path: str) -> None:

@@ -16,7 +16,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from tollgate.worker.reaper.mounter import MNT_DETACH, Mounter, Step, check, libc
+from tollgate.worker.reaper.mounter import AT_FDCWD, MNT_DETACH, Mounter, Step, check, libc
 from tollgate.worker.reaper.services import unix_listeners
 
 # Process 1 of the sandbox. It is given the job's folder and command, and reaps the job's orphans.
@@ -29,7 +29,7 @@ GOLDEN_RATIO = 0.618034
 # Both came with Linux 5.2, and have the same numbers on every processor.
 OPEN_TREE, MOVE_MOUNT = 428, 429
 OPEN_TREE_CLONE, MOVE_MOUNT_F_EMPTY_PATH, UMOUNT_NOFOLLOW = 1, 4, 8
-AT_FDCWD, CLONE_NEWNS = -100, 0x20000
+CLONE_NEWNS = 0x20000
 
 
 def line_to_init() -> tuple[socket.socket, socket.socket]:

@@ -41,6 +41,8 @@ from tollgate.worker.reaper.signal_watch import SignalWatch
 # lease. RUN comes after GO, with descriptors: a pipe with the job as JSON, its output, and a socket for
 # `send_files`. DONE ends the turn, once the worker has deleted what the job left.
 WAIT, RUN, ALIVE, KILL, DONE = b"w", b"r", b"a", b"k", b"d"
+# The reaper answers each ALIVE with this, so that the worker notices if it freezes.
+AWAKE = b"y"
 # The worker sends this while the job runs. It is followed by a `SocketMount` as JSON.
 MOUNT_SOCKET = b"m"
 # The reaper sends this when it is the job's turn.
@@ -125,6 +127,9 @@ class Worker:
         message, descriptors, _, _ = socket.recv_fds(self.line, MESSAGE_BYTES, 3)
         if not message:
             raise SystemExit
+        if message == ALIVE:
+            with contextlib.suppress(OSError):
+                self.line.send(AWAKE, socket.MSG_DONTWAIT)
         return message, descriptors
 
     def wait(self, until: float, *others: int) -> list[int]:

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tollgate.worker.reaper import netlink as netlink_module
+from tollgate.worker.reaper.silent_mounts import answering
 
 SOCK_DIAG_BY_FAMILY, INET_DIAG_SKMEMINFO, INET_DIAG_SKV6ONLY = 20, 7, 11
 UNIX_DIAG_NAME, UNIX_DIAG_SHOW_NAME = 0, 1
@@ -114,17 +115,17 @@ def abstract_services() -> set[Service]:
 def socket_files() -> set[Path]:
     """The kernel knows those of this network. Another container's are found if they are in /run."""
     bound = {Path(os.fsdecode(name)) for name, *_ in unix_listeners() if not name.startswith(b"@")}
-    names = {name for name in bound if name.is_absolute()}
+    names = {*answering(name for name in bound if name.is_absolute())}
     # Some servers bind a passing name, and then link the socket into its place beside that.
     folders = {Path("/run"), *(name.parent for name in names if not os.path.lexists(name))}
     folders |= {Path(entry) for entry in _entries(Path("/run")) if entry.is_dir(follow_symlinks=False)}
-    if relative := bound - names:
+    if relative := {name for name in bound if not name.is_absolute()}:
         names |= {folder / name for folder in _working_folders() for name in relative}
     # Clients may know a socket by a link there, such as /tmp/mysql.sock.
     names |= {Path(entry) for entry in _entries(Path("/tmp")) if entry.is_symlink()}
     for folder in folders:
         names |= {Path(entry) for entry in _entries(folder) if not (entry.is_dir() or entry.is_file())}
-    return set(filter(_is_socket, names))
+    return set(filter(_is_socket, answering(names)))
 
 
 def socket_files_stamp() -> set[Listener]:
@@ -134,7 +135,7 @@ def socket_files_stamp() -> set[Listener]:
 
 def _entries(folder: Path) -> list[os.DirEntry[str]]:
     with contextlib.suppress(OSError):
-        return list(os.scandir(folder))
+        return [entry for each in answering([folder]) for entry in answering(os.scandir(each))]
     return []
 
 

@@ -44,7 +44,10 @@ class _Survey:
         self._searches_left, self._found = 0, Found()
 
     def present(self) -> Found:
-        with self._lock:
+        # A search may be stuck in a mount that has just died, and must not take more threads along.
+        if not self._lock.acquire(blocking=False):
+            return self._found
+        try:
             if time.monotonic() >= self._next_at:
                 if (stamp := socket_files_stamp()) != self._stamp:
                     self._stamp, self._searches_left = stamp, SEARCHES_PER_CHANGE
@@ -53,6 +56,8 @@ class _Survey:
                     self._found = identified(socket_files())
                 self._next_at = time.monotonic() + POLL_SECONDS
             return self._found
+        finally:
+            self._lock.release()
 
 
 _survey = _Survey()

@@ -12,6 +12,7 @@ from enum import Enum
 from pathlib import Path
 
 from tollgate.worker.reaper.mounter import Step
+from tollgate.worker.reaper.silent_mounts import silent_mount_of, silent_mounts
 from tollgate.worker.sandbox.mount_table import MountTable, is_under
 
 
@@ -33,6 +34,9 @@ class Access(Enum):
     FOREIGN = "foreign"
     READ = "read"
     WRITE = "write"
+    # These are `READ` and `HIDDEN` for a mount that does not answer. They take no look at it.
+    READ_BLINDLY = "read_blindly"
+    HIDDEN_BLINDLY = "hide_blindly"
 
 
 CONCEALED = (Access.HIDDEN, Access.SCRATCH)
@@ -57,6 +61,9 @@ class Mounts:
         self._mount_points = mount_points
         self._with_mounts = {each for path in mount_points for each in _parents(path)}
         self._disk = disk
+        # No rule can be set within these. Those that hold something secret are hidden whole.
+        self.silent = silent_mounts()
+        self._silent_with_secrets: set[str | None] = set()
         # Paths are kept as text, since this is done for every job and `Path` is slow.
         self._access: dict[str, Access] = {}
         self._files: set[str] = set()
@@ -81,6 +88,9 @@ class Mounts:
         self._temporary: dict[str, Access] = {}
 
     def allow(self, access: Access, paths: Iterable[Path]) -> None:
+        paths = list(paths)
+        if access in CONCEALED:
+            self._silent_with_secrets.update(silent_mount_of(path, self.silent) for path in paths)
         self._access |= dict.fromkeys(self._existing(paths), access)
 
     def guard(self, paths: Iterable[Path]) -> None:
@@ -206,7 +216,7 @@ class Mounts:
         return self._in_reach
 
     def _existing(self, paths: Iterable[Path]) -> Iterator[str]:
-        for path in paths:
+        for path in (each for each in paths if not silent_mount_of(each, self.silent)):
             # A path that the account can't reach counts as a missing one.
             with contextlib.suppress(OSError):
                 is_folder = stat.S_ISDIR(path.stat().st_mode)
@@ -270,6 +280,20 @@ class Mounts:
         self._in_reach = {path for path in sockets if self._access_to(path) in (Access.WRITE, Access.READ)}
         self._settle_stand_ins()
         self._drop_what_hides_nothing()
+        self._settle_silent_mounts()
+
+    def _settle_silent_mounts(self) -> None:
+        """A job that uses one waits, as it would in a clone. With an empty folder it might skip its tests.
+
+        But a try could reach the sockets in it once it answers again.
+        """
+        for point in (each for each in self.silent if self.silent.isdisjoint(_parents(each))):
+            if (inherited := self._access_to(point)) in (*CONCEALED, Access.FRESH):
+                continue
+            if self._with_sockets or point in self._silent_with_secrets:
+                self._access[point] = Access.HIDDEN_BLINDLY
+            elif inherited != Access.WRITE:
+                self._access[point] = Access.READ_BLINDLY
 
     def _needs_overlay(self, folder: str) -> bool:
         return not any(is_under(folder, each) for each in self._with_sockets)
@@ -342,7 +366,7 @@ class Mounts:
 
     def _actions(self, path: str, access: Access, inherited: Access, roomy: bool) -> list[str]:
         is_file = path in self._files
-        if access == Access.SWAPPED:
+        if access in (Access.SWAPPED, Access.READ_BLINDLY, Access.HIDDEN_BLINDLY):
             return [access.value]
         if access in EMPTIED and is_file:
             return [] if path in self._texts or inherited in EMPTIED else ["conceal"]

@@ -19,6 +19,7 @@ from pathlib import Path
 import psutil
 
 from tollgate.base.errors import TollgateError
+from tollgate.worker.reaper.silent_mounts import answering, ask_mounts
 from tollgate.worker.sandbox.mounts import Access, Mounts
 from tollgate.worker.sandbox.programs import links_to
 from tollgate.worker.secrets.git_and_ssh import account_homes
@@ -74,7 +75,7 @@ def give_own_home(mounts: Mounts, user: str | None) -> None:
     mounts.guard(homes_of(user))
     mounts.keep_on_disk(home)
     # Settings are often kept elsewhere, behind a link.
-    links = [entry for entry in home.glob(".*") if entry.is_symlink()]
+    links = [entry for entry in answering(home.glob(".*")) if entry.is_symlink()]
     mounts.fix_links(step for link in links for step in links_to(link))
     mounts.guard(link for link in links if link.is_file() or link.is_dir())
 
@@ -89,10 +90,11 @@ def keep_from_machines_tools(mounts: Mounts, user: str | None, environment: Mapp
 
 
 def mount_points() -> dict[str, bool]:
-    """Whether each holds files that can be written."""
+    """Whether each holds files that can be written. It also finds out which do not answer."""
+    table = psutil.disk_partitions(all=True)
+    ask_mounts({each.mountpoint: each.fstype for each in table})
     return {
-        each.mountpoint: "rw" in each.opts.split(",") and each.fstype not in _NOT_FOR_FILES
-        for each in psutil.disk_partitions(all=True)
+        each.mountpoint: "rw" in each.opts.split(",") and each.fstype not in _NOT_FOR_FILES for each in table
     }
 
 
@@ -129,7 +131,7 @@ def _named_within(folders: list[Path], environment: Mapping[str, str]) -> Iterat
 
 def _tools_within(folders: list[Path], environment: Mapping[str, str]) -> Iterator[Path]:
     """A tool may need any file that was installed with it, and go on silently without one."""
-    for word in environment.get("PATH", "").split(os.pathsep):
+    for word in answering(environment.get("PATH", "").split(os.pathsep)):
         for path in (Path(word), Path(os.path.realpath(word))) if word.startswith("/") else ():
             top = next((each for each in (path, *path.parents) if each.parent in folders), None)
             if top and not any(each.is_relative_to(top) for each in folders):
@@ -139,7 +141,7 @@ def _tools_within(folders: list[Path], environment: Mapping[str, str]) -> Iterat
 def _writable_below(folder: str, depth: int, points: Mapping[str, bool]) -> Iterable[Path]:
     found = []
     with contextlib.suppress(OSError), os.scandir(folder) as entries:
-        for entry in entries:
+        for entry in answering(entries):
             if entry.path in _NOT_SEARCHED or not points.get(entry.path, True) or entry.is_symlink():
                 continue
             if os.access(entry, os.W_OK) and (entry.is_dir() or entry.is_file()):

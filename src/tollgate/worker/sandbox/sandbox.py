@@ -42,6 +42,7 @@ from tollgate.worker.reaper.host_lock import HOST_LOCK_VARIABLE, host_id, lock_p
 from tollgate.worker.reaper.mounter import Step
 from tollgate.worker.reaper.namespaces import line_to_init, next_sender, set_up_sandbox
 from tollgate.worker.reaper.services import socket_files
+from tollgate.worker.reaper.silent_mounts import silent_mount_of
 from tollgate.worker.sandbox.confined import Confined
 from tollgate.worker.sandbox.engines import Decoys, engine_sockets, engines_among
 from tollgate.worker.sandbox.isolation import (
@@ -53,7 +54,7 @@ from tollgate.worker.sandbox.isolation import (
     root_capabilities,
     why_unsealed,
 )
-from tollgate.worker.sandbox.late_sockets import LateSockets, identified
+from tollgate.worker.sandbox.late_sockets import Found, LateSockets, identified
 from tollgate.worker.sandbox.mounts import Access, Mounts
 from tollgate.worker.sandbox.own_folders import (
     JOB_FOLDER,
@@ -65,6 +66,7 @@ from tollgate.worker.sandbox.own_folders import (
     mount_points,
     require_separate_homes,
 )
+from tollgate.worker.sandbox.planning import unless_stuck
 from tollgate.worker.sandbox.programs import account_programs, links_to, own_programs, unshare_own_files
 from tollgate.worker.sandbox.working_copies import paths_named_by, redirect_working_copies
 from tollgate.worker.secrets.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
@@ -99,6 +101,8 @@ class Launch(Struct, frozen=True):
     decoys: Decoys | None = None
     # The machine's other working copies of the repository, in which the job finds its own tree.
     working_copies: Sequence[Path] = ()
+    # The machine's mounts that did not answer, and that the job can't write even if they come back.
+    silent_mounts: Sequence[str] = ()
 
 
 class Sandbox:
@@ -187,7 +191,7 @@ class Sandbox:
         scratch = Path(tempfile.mkdtemp(prefix="tollgate-check-")).resolve()
         try:
             (scratch / ROOT).mkdir()
-            steps = self._mounts((), scratch, socket_files(), has_own_root=True).steps()
+            steps = self._mounts((), scratch, _machines_sockets(), has_own_root=True).steps()
             why = _why_no_start([*bubblewrap_command(Path("/"), own_ipc=True), *self._as_user()], steps)
         finally:
             _delete(scratch)
@@ -272,19 +276,23 @@ class Sandbox:
             mounts.allow(Access.HIDDEN, slot.others)
             return mounts
 
+        def survey() -> tuple[Found, Mounts, set[Path]]:
+            sockets = identified(_machines_sockets())
+            return sockets, mounts_for({*sockets}), self._usable_engines(sockets)
+
+        def plan() -> tuple[list[Path], list[Step]]:
+            copies = self._redirect(mounts, checkout, shared, command)
+            return copies, mounts.steps() if has_own_root else self._steps_in_slot(mounts, slot)
+
         held = contextlib.ExitStack()
         try:
             await to_the_end(enter)
-            sockets = identified(socket_files())
-            mounts = mounts_for({*sockets})
-            decoys = held.enter_context(contextlib.closing(Decoys(scratch, self._usable_engines(sockets))))
+            sockets, mounts, engines = await unless_stuck(survey)
+            decoys = held.enter_context(contextlib.closing(Decoys(scratch, engines)))
             mounts.swap(decoys.files)
-            working_copies = await to_the_end(lambda: self._redirect(mounts, checkout, shared, command))
-            if has_own_root:
-                seen_at, steps = JOB_FOLDER / slot.checkout.name, mounts.steps()
-                steps += [("show_own_network", "/sys", "")] if has_own_network else []
-            else:
-                seen_at, steps = slot.checkout, self._steps_in_slot(mounts, slot)
+            working_copies, steps = await unless_stuck(plan)
+            seen_at = JOB_FOLDER / slot.checkout.name if has_own_root else slot.checkout
+            steps += [("show_own_network", "/sys", "")] if has_own_root and has_own_network else []
             launcher = bubblewrap_command(seen_at, own_network=has_own_network, own_ipc=has_own_root)
             yield Launch(
                 [*launcher, *self._as_user()],
@@ -297,6 +305,7 @@ class Sandbox:
                 self.confined.ports if self.confined else None,
                 decoys,
                 working_copies,
+                sorted(mounts.silent),
             )
         finally:
             held.close()
@@ -356,6 +365,9 @@ class Sandbox:
         if confined:
             confined.withhold_secret_files(mounts)
         shown = confined.shown if confined else self._isolation.shown
+        for path in shown:
+            if point := silent_mount_of(path, mounts.silent):
+                raise MachineFault(f"{path} is listed for jobs, but the mount at {point} does not answer")
         if missing := [path for path in shown if not os.path.exists(path)]:  # noqa: PTH110
             # A job would make its own, and a lock in that would keep nobody out.
             raise MachineFault(
@@ -391,6 +403,12 @@ class Sandbox:
             mounts.substitute(file, text)
         # Through the control groups, a job could freeze or kill the gate's processes.
         mounts.allow(Access.READ, [Path("/sys/fs/cgroup"), Path(tollgate.__file__).parent])
+
+
+def _machines_sockets() -> set[Path]:
+    # The search must first know which mounts to stay out of.
+    mount_points()
+    return socket_files()
 
 
 def _why_no_start(launcher: list[str], steps: list[Step]) -> str | None:

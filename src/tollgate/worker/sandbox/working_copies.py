@@ -6,8 +6,8 @@ environment, stay as they are.
 """
 
 import contextlib
+import fnmatch
 import functools
-import glob
 import itertools
 import os
 import re
@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tollgate.git.command import environment as git_environment
+from tollgate.worker.reaper.silent_mounts import answering
 from tollgate.worker.sandbox.mounts import Mounts
 from tollgate.worker.sandbox.own_folders import mount_points
 
@@ -45,7 +46,7 @@ def redirect_working_copies(
     usual = {path for each in _ENVIRONMENTS for path in _matching(str(home), each)}
     # Nothing has named these, so a file server that is down must not hold the job up.
     prefixes.update(itertools.filterfalse(os.path.islink, usual - mount_points().keys()))
-    found = {*named, *_installed_from(prefixes)}
+    found = {*answering((*named, *_installed_from(prefixes)))}
     # The last step may be a link that leads out again, as a virtual environment's Python is.
     leads = {Path(os.path.realpath(each)) for path in found for each in (path, path.parent)}
     folders = {folder for path in leads for folder in (path, *path.parents[:-1])}
@@ -78,7 +79,21 @@ def _installed_from(prefixes: Iterable[str]) -> Iterator[Path]:
 
 def _matching(folder: str, pattern: str) -> list[str]:
     """This is done for every job, and `Path` is slow."""
-    return glob.glob(f"{glob.escape(folder)}/{pattern}")  # noqa: PTH207
+    found = [*answering([folder])]
+    # It goes one level at a time, so that it enters no silent mount.
+    for part in pattern.split("/"):
+        if "*" in part:
+            paths = [f"{each}/{name}" for each in found for name in _names_like(each, part)]
+        else:
+            paths = [f"{each}/{part}" for each in found]
+        found = [*filter(os.path.lexists, answering(paths))] if paths else []
+    return found
+
+
+def _names_like(folder: str, pattern: str) -> list[str]:
+    with contextlib.suppress(OSError):
+        return [name for name in fnmatch.filter(os.listdir(folder), pattern) if name[0] != "."]  # noqa: PTH208
+    return []
 
 
 def _is_of_repository(top: Path, checkout: Path, origin: str | None) -> bool:

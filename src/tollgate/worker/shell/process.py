@@ -5,6 +5,7 @@ import contextlib
 import io
 import json
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -19,6 +20,10 @@ from tollgate.runtime.tasks import race
 from tollgate.worker.reaper import reaper
 from tollgate.worker.reaper.namespaces import SocketMount
 from tollgate.worker.sandbox.sandbox import Launch
+
+# A reaper that has answered nothing for this long, and for a lease, is frozen. It is silent while it starts
+# or ends a job, which a busy machine can draw out.
+FROZEN_SECONDS = 30.0
 
 
 class _Reaper(NamedTuple):
@@ -69,9 +74,10 @@ class JobProcess:
         self._reaper = _take()
         self._has_turn = asyncio.Event()
         self._is_over = self.catches_sigterm = self.has_opened = False
+        self._unanswered_seconds = 0.0
         self._tell(reaper.WAIT + json.dumps([str(lock), alone, lease_seconds]).encode())
         self._answer = asyncio.create_task(self._listen())
-        self._heartbeat = asyncio.create_task(self._reassure(lease_seconds / BEATS_PER_LEASE))
+        self._heartbeat = asyncio.create_task(self._reassure(lease_seconds))
         self._is_reusable = False
 
     async def turn(self) -> bool:
@@ -139,7 +145,7 @@ class JobProcess:
             finally:
                 self._is_reusable = self._answer.done() and bool(self._answer.result())
                 if not self._is_reusable:
-                    self._reaper.process.kill()
+                    self._kill_reaper()
             if not self._is_reusable:
                 await self.ended()
                 await asyncio.to_thread(self._reaper.process.wait)
@@ -160,22 +166,32 @@ class JobProcess:
         with contextlib.suppress(OSError):
             self._reaper.line.send(message)
 
-    async def _reassure(self, every_seconds: float) -> None:
-        while True:
-            await asyncio.sleep(every_seconds)
+    async def _reassure(self, lease_seconds: float) -> None:
+        """The silence is counted in beats, so a stall of this process or its machine adds only one."""
+        while self._answer.done() or self._unanswered_seconds <= max(lease_seconds, FROZEN_SECONDS):
+            await asyncio.sleep(beat := lease_seconds / BEATS_PER_LEASE)
             self._tell(reaper.ALIVE)
+            self._unanswered_seconds += beat
+        self._kill_reaper()
+
+    def _kill_reaper(self) -> None:
+        """A child that is stuck in the job's mounts holds the host's lock and the line too."""
+        if self._reaper.process.returncode is None:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self._reaper.process.pid, signal.SIGKILL)
 
     async def _listen(self) -> bytes:
         loop = asyncio.get_running_loop()
         with contextlib.suppress(OSError):
             while True:
                 answer = await loop.sock_recv(self._reaper.line, reaper.MESSAGE_BYTES)
+                self._unanswered_seconds = 0.0
                 if answer == reaper.GO:
                     self._has_turn.set()
                 elif answer == reaper.CATCHES:
                     self.catches_sigterm = True
                 elif answer == reaper.OPENED:
                     self.has_opened = True
-                else:
+                elif answer != reaper.AWAKE:
                     return answer
         return b""

@@ -9,10 +9,10 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-import psutil
-
 from tollgate.packs.room import NO_ROOM, TIGHT_BYTES, free_bytes, is_full, is_nearly_full
+from tollgate.worker.reaper.silent_mounts import answering
 from tollgate.worker.runner import PATIENT_ATTEMPTS
+from tollgate.worker.sandbox.own_folders import mount_points
 
 # No writer takes TIGHT_BYTES between two close polls, or ROOMY_BYTES between two others.
 CLOSE_POLL_SECONDS, POLL_SECONDS = 0.02, 0.25
@@ -111,12 +111,11 @@ class RoomWatch:
 
 
 def _short_disks(but_for: Path) -> Iterator[Path]:
-    for disk in psutil.disk_partitions(all=True):
-        is_for_jobs = "rw" in disk.opts.split(",") and not f"{disk.mountpoint}/".startswith(_SYSTEMS_OWN)
-        # A look at an automount point would mount it.
-        if is_for_jobs and disk.fstype != "autofs":
+    points = mount_points()
+    for point in answering(points):
+        if points[point] and not f"{point}/".startswith(_SYSTEMS_OWN):
             with contextlib.suppress(OSError):
-                folder = Path(disk.mountpoint)
+                folder = Path(point)
                 is_usable = folder.is_dir() and folder.stat().st_dev != but_for.stat().st_dev
                 if is_usable and is_nearly_full(folder):
                     yield folder

@@ -5,7 +5,6 @@ import contextlib
 import hashlib
 import os
 import pwd
-import re
 import tempfile
 import time
 from collections.abc import AsyncIterator, Iterator
@@ -22,6 +21,7 @@ from tollgate.runtime.tasks import race
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.reaper import reaper
 from tollgate.worker.reaper.host_lock import HostLock
+from tollgate.worker.reaper.silent_mounts import silent_mounts
 from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, JobResult, LogSink, Runner
 from tollgate.worker.sandbox.own_folders import home_of
 from tollgate.worker.sandbox.sandbox import Launch, Sandbox
@@ -31,6 +31,7 @@ from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.presets import Pytest
 from tollgate.worker.shell.process import JobProcess
 from tollgate.worker.shell.room import RoomWatch
+from tollgate.worker.shell.shortages import ShortageWatch
 from tollgate.worker.shell.switches import (
     SHORT_RUN,
     ShortRunSigns,
@@ -39,7 +40,6 @@ from tollgate.worker.shell.switches import (
     no_replay_switches,
 )
 
-KERNEL_COUNTERS = Path("/proc/vmstat")
 READ_BYTES = 64 * 1024
 # Patterns get this much output between turns of the event loop.
 MATCH_BYTES = 4096
@@ -64,15 +64,15 @@ CUT_SHORT = {
     reaper.INTERRUPTED: (TreeFault, "the job was cut short: its worker froze"),
     reaper.ENDED_EARLY: (TreeFault, "the job was cut short: a process outside it told it to end"),
     reaper.CUT_OFF: (MachineFault, "the job was cut short: the process that carries its network died"),
-    b"": (TreeFault, "the job was cut short: the process that watches over it died"),
+    b"": (TreeFault, "the job was cut short: the process that watches over it died or froze"),
 }
 
 
 class ShellRunner(Runner):
     """Runs a job's command in a verified checkout, inside the sandbox.
 
-    A failure that a full disk or a shortage of memory may explain is no result. It raises instead, so that
-    the build runs again.
+    A failure that a want of disk, memory or processes may explain is no result. It raises instead, so
+    that the build runs again.
     """
 
     confines_tries = True
@@ -86,6 +86,7 @@ class ShellRunner(Runner):
         self._base = assignment.supply.ticket.base
         self._made_root: Path | None = None
         self._bytes_read = 0
+        self._silent_mounts: set[str] = set()
 
     @property
     def _checkout(self) -> Path:
@@ -144,7 +145,9 @@ class ShellRunner(Runner):
         )
         try:
             if not await job.turn():
-                raise MachineFault("the job lost its turn: its worker froze, or the process that waits died")
+                raise MachineFault(
+                    "the job lost its turn: its worker or the process that waits froze or died"
+                )
             yield
         finally:
             await job.close(KILL_SECONDS)
@@ -158,11 +161,14 @@ class ShellRunner(Runner):
         has_own_root = self.sandbox.gives_own_root(sealed=self.assignment.job.asks_for_seal)
         temporary = self.workspace.folder if has_own_root else Path(tempfile.gettempdir())
         room = RoomWatch(self.workspace.folder, temporary, cache)
-        watching, failed, memory_kills = asyncio.create_task(room.run()), False, _memory_kills()
+        user = self.sandbox.user
+        shortages = ShortageWatch(pwd.getpwnam(user).pw_uid if user else os.getuid())
+        watching, failed = asyncio.create_task(room.run()), False
         signs = ShortRunSigns()
 
         def print_output(data: bytes) -> None:
             room.printed(data)
+            shortages.printed(data)
             signs.feed(data)
             log(data)
 
@@ -177,10 +183,8 @@ class ShellRunner(Runner):
                 raise self._disturbed(
                     "the job failed, and others may have left it too little room on the disk", ALL_THE_ROOM
                 )
-            if not result.passed and _memory_kills() > memory_kills and not self._is_alone:
-                raise self._disturbed(
-                    "the job failed, and the machine ran out of memory meanwhile", ALL_THE_ROOM
-                )
+            if not result.passed:
+                await self._rule_out_the_machine(shortages)
             if result.passed and signs.has_short_run and not self._is_short:
                 raise self._replayed_a_short_run()
             if not result.passed and self._is_short and signs.insists_on_cache:
@@ -193,6 +197,22 @@ class ShellRunner(Runner):
             await self.workspace.after_job(
                 failed=failed, ran_out=room.ran_out, left_much=room.left_much, may_blame=may_blame
             )
+
+    async def _rule_out_the_machine(self, shortages: ShortageWatch) -> None:
+        """Raises if the job's failure may be the doing of other jobs, or of a mount that has come back."""
+        if not self._is_alone:
+            if shortages.ran_out_of_memory():
+                raise self._disturbed(
+                    "the job failed, and the machine ran out of memory meanwhile", ALL_THE_ROOM
+                )
+            # A try never gets the machine to itself, so it would end with no result.
+            if not self.sandbox.confined and await asyncio.to_thread(shortages.may_have_been_refused):
+                raise self._disturbed(
+                    "the job failed, and others may have left it too few processes or too little memory",
+                    ALL_THE_ROOM,
+                )
+        if (back := self._silent_mounts - silent_mounts()) and self.assignment.attempt < PATIENT_ATTEMPTS:
+            raise MachineFault(f"the job failed, and the mount at {min(back)} did not answer when it began")
 
     def _replayed_a_short_run(self) -> Exception:
         if SHORT_RUN not in self._precautions:
@@ -251,6 +271,9 @@ class ShellRunner(Runner):
         ) as launch:
             for copy in launch.working_copies:
                 log(os.fsencode(f"[tollgate: in the working copy {copy}, the job finds its own tree]\n"))
+            self._silent_mounts = {*launch.silent_mounts}
+            for point in launch.silent_mounts:
+                log(os.fsencode(f"[tollgate: the mount at {point} does not answer]\n"))
             job_files = JobFiles(launch.checkout, has_sandbox=bool(launch.steps))
             async with contextlib.aclosing(job_files):
                 return await self._run_job(launch, job_files, log, watch, stop)
@@ -375,14 +398,6 @@ class ShellRunner(Runner):
             MARK: str(self.workspace.folder),
             **switches.short_run_variables(self._focus),
         }
-
-
-def _memory_kills() -> int:
-    """How many processes the kernel has killed for want of memory."""
-    # A service's own /proc may leave that file out.
-    with contextlib.suppress(OSError):
-        return sum(map(int, re.findall(r"(?m)^oom_kill (\d+)", KERNEL_COUNTERS.read_text())))
-    return 0
 
 
 def kill_strays(folder: Path) -> None:
