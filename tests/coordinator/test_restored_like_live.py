@@ -27,6 +27,13 @@ OF_BUILDS = {
 }
 
 
+def _leave_out_landed_commits(views):
+    """So does a restore, from the commits beneath a change's own."""
+    landed = {commit for each in views if each.get("state") == "merged" for commit in each["covers"]}
+    for view in (each for each in views if "covers" in each):
+        view["covers"] = [each for each in view["covers"] if each == view["commit"] or each not in landed]
+
+
 class Restores(History):
     def __init__(self, *arguments, **options):
         super().__init__(*arguments, **options)
@@ -64,6 +71,7 @@ class Restores(History):
         while True:
             await self.learn_ids()
             changes = {id: await self._read(id) for id in sorted(self.ids)}
+            _leave_out_landed_commits(changes.values())
             status = await site.ask(lambda service: service.status())
             now = {
                 "changes": changes,
@@ -86,8 +94,6 @@ class Restores(History):
             view = msgspec.structs.asdict(await self.site.change(id))
         except (NotFound, Gone) as error:
             return {"error": str(error)}
-        # A restore leaves out the commits that have landed since its approval.
-        view["covers"] = view["covers"][:1]
         left_out = OF_BUILDS | ({"evidence"} if view["state"] == "queued" else set())
         return {name: value for name, value in view.items() if name not in left_out}
 

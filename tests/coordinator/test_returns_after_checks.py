@@ -128,6 +128,20 @@ async def test_but_not_a_change_that_a_later_request_queued(team):
     assert await team.settle() == {"A"}
 
 
+@pytest.mark.parametrize("ending", ["failed", "withdrawn"])
+async def test_any_other_ending_of_the_change_that_returned_is_final(team, ending):
+    await leaves(team, pull := await queued(team))
+    second = await comes_back(team, pull)
+    if ending == "withdrawn":
+        await team.withdraw(second)
+    else:
+        team.host.set_main(team.host.commit(team.host.main, {"src/A.txt": "a conflict"}))
+        await team.decide(second)
+    await team.has_read(pull)
+    await team.settle()
+    assert [each.state for each in team.changes_of(pull.head)] == ["withdrawn", ending]
+
+
 @pytest.mark.parametrize("first", ["a check", "an overturn"])
 async def test_neither_kind_of_return_uses_up_the_other(team, first):
     pull = await queued(team)

@@ -78,7 +78,7 @@ def count(play, shape, size, monkeypatch):
 def test_the_steps_grow_no_faster_than_the_job(play, shape, monkeypatch, request):
     if play is plays.all_arrive_from_outside and shape is plays.deep:
         why = "each arrival has a record of its own, which rewrites the list of every layer above"
-        request.applymarker(pytest.mark.xfail(reason=why, strict=True))
+        request.applymarker(pytest.mark.xfail(reason=why, strict=True, raises=AssertionError))
     small, large = (count(play, shape, size, monkeypatch) for size in SIZES[shape])
     too_fast = {
         kind: (round(small.get(kind, 0), 1), round(steps, 1))

@@ -35,6 +35,8 @@ PATIENCE_SECONDS = 300
 LONGEST_SILENCE_SECONDS = 5
 # The calm is too short for several hangs of an hour each.
 HANG_AFTER_SECONDS = 30
+# By the manual, a change that hangs holds up the queue for at most this many timeouts.
+MOST_TIMEOUTS = 6
 
 
 def draw_config(chance: random.Random, policy: str) -> Config:
@@ -70,6 +72,7 @@ class Simulation:
         self._head = (0, 0.0)
         # For how much of that head's wait merging was paused.
         self._paused_seconds = self._seconds_of_ended_pauses = 0.0
+        self._seconds_hung_by_change = Counter[int]()
         self._old_leaders: list[Leader] = []
         # By build: how many shards its jobs had, whichever of them it runs.
         self._shards: dict[int, int] = {}
@@ -452,13 +455,15 @@ class Simulation:
 
     def _waits_out_a_learnt_limit(self) -> bool:
         """The storm's passes may take so long that each of the first change's hangs costs half an hour."""
-        world = self.world
-        return any(
-            HANG_AFTER_SECONDS < world.time - job.began_at < job.held.limit.length < FIXED_LIMIT_SECONDS
-            for job in self._workers.jobs
-            if job.held.limit and (build := world.state.builds.get(job.run.build))
-            if build.kind == "chain" and world.state.is_awaited(build.change)
-        )
+        world, hung = self.world, self._seconds_hung_by_change
+        for job in self._workers.jobs:
+            build, limit = world.state.builds.get(job.run.build), job.held.limit
+            if not (limit and build and build.kind == "chain" and world.state.is_awaited(build.change)):
+                continue
+            if HANG_AFTER_SECONDS < world.time - job.began_at < limit.length < FIXED_LIMIT_SECONDS:
+                hung[build.change] += CALM_ROUND_SECONDS
+                return hung[build.change] <= MOST_TIMEOUTS * limit.length
+        return False
 
     def _may_proofs_rest(self) -> bool:
         """Only pending verdicts are left, and each proof has had two builds lost or two controls fail."""

@@ -158,14 +158,20 @@ for host in ("fe80::1", "fe80::2"):
     assert sealed == plain
 
 
-@pytest.mark.xfail(strict=True, reason="the kernel quotes only the start of a datagram that it refuses")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the kernel quotes only the start of a datagram that it refuses",
+)
 def test_a_long_datagram_reaches_a_service_behind_a_nat_rule(tmp_path):
     code = f"print(outcome(datagram, '127.0.0.1', TRANSLATED, None, {LONGEST_TRANSLATED + 1}, True))"
     plain, sealed = on_machine_and_sealed(tmp_path, python(code))
     assert sealed == plain
 
 
-WAITS_FOR_NAT = pytest.mark.xfail(strict=True, reason="the machine must refuse the datagram too")
+WAITS_FOR_NAT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the machine must refuse the datagram too"
+)
 
 
 @pytest.mark.parametrize("change", ["nft flush ruleset", pytest.param(":", marks=WAITS_FOR_NAT)])

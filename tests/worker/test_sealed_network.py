@@ -300,8 +300,10 @@ async def test_but_not_an_agents_or_a_container_engines(tmp_path, name):
     path.parent.mkdir()
     try:
         with service(str(path), socket.AF_UNIX):
-            # A decoy takes the place of an engine's.
-            is_it = f"os.path.exists('{path}') and os.stat('{path}').st_ino == {path.stat().st_ino}"
+            is_it = f"os.path.exists('{path}')"
+            if path.name == "docker.sock":
+                # A decoy takes the place of an engine's.
+                is_it += f" and os.stat('{path}').st_ino == {path.stat().st_ino}"
             assert await output_of(tmp_path, f"print({is_it})") == "False\n"
     finally:
         path.unlink()
