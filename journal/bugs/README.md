@@ -789,6 +789,7 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [new-dashboard-behind-plain-proxy](new-dashboard-behind-plain-proxy.md): The dashboard's buttons failed behind a plain-HTTP proxy (0.6.0)
 - [new-dashboard-request-held-back](new-dashboard-request-held-back.md): A request of the dashboard that a proxy held back undid a later order (0.6.0)
 - [new-status-shows-backups-main](new-status-shows-backups-main.md): `status` showed the backup's main after a restore (0.6.0)
+- [328-status-says-nothing-is-queued](328-status-says-nothing-is-queued.md): Between two leaders, `status` said that nothing was queued
 
 ## Commands
 

@@ -131,7 +131,8 @@ def test_up_restarts_the_nodes_of_a_gate_that_has_no_leader(gate, project):
     api = gate.up("--workers", 1, "--store", "etcd")
     cluster = gate.cluster
     cluster.send(cluster.nodes("store"), signal.SIGSTOP)
-    until(lambda: not api.status()["leader"])
+    leaderless = until(lambda: not (status := api.status())["leader"] and status)
+    assert (leaderless["queued"], leaderless["window"]) == (None, None)
     edit(gate, "[cluster]", "[cluster]\nstore_quota_mib = 256")
 
     assert {"store-1", "store-2", "store-3"} < restarted_by_up(gate)

@@ -565,7 +565,7 @@ class ClassView(Struct, kw_only=True):
 
 
 class Status(Struct, kw_only=True):
-    """Without a leader, `paused` says why, and the figures are zero."""
+    """Without a leader, `paused` says why, `queued` and `window` are null, and other figures are zero."""
 
     leader: str | None
     paused: str | None
@@ -577,7 +577,7 @@ class Status(Struct, kw_only=True):
     pauses: list[PauseView] = []
     # Why the first change of the queue has not moved for three run times, if it has not.
     stalled: str | None = None
-    # These two are null until the leader has compared its store with the origin. Only `paused` counts then.
+    # These two are null until a leader has compared its store with the origin. Only `paused` counts then.
     window: int | None = 0
     queued: int | None = 0
     # Failing verdicts that are not yet confirmed.

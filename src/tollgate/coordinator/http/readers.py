@@ -115,6 +115,8 @@ class Readers:
         return Status(
             leader=None,
             paused=why,
+            window=None,
+            queued=None,
             workers=Workers(),
             policy=config.queue.policy,
             branch=config.repo.branch,
