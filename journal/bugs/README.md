@@ -299,6 +299,7 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [k-random-refusals-fail-a-good-change](k-random-refusals-fail-a-good-change.md): A host that refused pushes at random could fail a good change
 - [new-refused-ending-stops-every-landing](new-refused-ending-stops-every-landing.md): One title that the host refused stopped every landing
 - [new-withdrawn-commit-waits-for-emptier-groups](new-withdrawn-commit-waits-for-emptier-groups.md): A withdrawn commit could stay under `@failed/` for hours
+- [329-advice-breaks-gitea](329-advice-breaks-gitea.md): The advice to hide `refs/pull` broke Gitea's pull requests
 
 ## Pull requests
 

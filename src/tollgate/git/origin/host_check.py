@@ -39,6 +39,17 @@ def with_remedy(refusal: PushRefused) -> str:
     )
 
 
+def _remedy_for_many_refs(folder: str) -> str:
+    if folder in _PUSHED_TO:
+        return "delete those that are no longer needed"
+    if folder == "refs/pull":
+        return "don't hide them on Gitea or Forgejo, whose pull requests need to push there"
+    return (
+        f"run `git config --add receive.hideRefs {folder}` in the host's repository,"
+        " unless anyone pushes there, even the host itself"
+    )
+
+
 class HostCheck:
     def __init__(self, mirror: Mirror, read_main: Callable[[], Awaitable[Main]]) -> None:
         self._mirror, self._objects, self._read_main = mirror, mirror.objects, read_main
@@ -65,12 +76,7 @@ class HostCheck:
             folders["/".join(ref.split("/")[:2])].append(ref)
         for folder, refs in folders.items():
             if len(refs) >= MANY_REFS and await values_for_a_push(self._mirror, refs[:1]):
-                remedy = (
-                    "delete those that are no longer needed"
-                    if folder in _PUSHED_TO
-                    else f"run `git config --add receive.hideRefs {folder}` in the host's repository, unless"
-                    " anyone pushes there"
-                )
+                remedy = _remedy_for_many_refs(folder)
                 advice.append(f"Its {len(refs):,} refs in {folder} slow every approval and landing: {remedy}")
         return advice
 
