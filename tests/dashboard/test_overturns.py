@@ -45,3 +45,7 @@ def test_a_pending_verdict_says_so_until_it_is_confirmed(github_team, tmp_path, 
     until(lambda: team.api.change(failed["id"])["upheld_by"])
     expect(page.locator(".summary")).to_contain_text("Confirmed by")
     expect(page.locator(".summary")).not_to_contain_text("not yet confirmed")
+    for step, build in enumerate(team.api.change(failed["id"])["upheld_by"]):
+        page.goto(f"{team.api.urls[0]}/#/changes/{failed['id']}")
+        page.locator("dt:text('Confirmed by') + dd a").nth(step).click()
+        expect(page.locator(".build")).to_contain_text(f"Build {build}")

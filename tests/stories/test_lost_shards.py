@@ -1,6 +1,7 @@
 """A lost shard runs again alone if its job allows that, and its first try counts for nothing."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.stories.story import Story
 from tollgate.core.losses.lost_builds import DEADLY_LOSSES
@@ -146,3 +147,9 @@ def test_a_deadly_tree_takes_no_more_machines_down_than_without_moves(begin, aft
             deaths += 1
         assert (deaths, len(gate.records(ShardMoved))) == (most, allowed)
         gate.withdraw("A")
+
+
+def test_a_build_that_never_started_took_no_worker_time(gate):
+    gate.passes("A")
+    (build,) = gate.builds("A")
+    assert worker_seconds(replace(build, state="cancelled", started_at=None, results=(), ended_at=1.8e9)) == 0

@@ -71,8 +71,10 @@ def _ending(change: Change, at: float, queued: int | None = None) -> Period:
 
 
 def worker_seconds(build: Build) -> float:
-    """The worker time of a build that has run and ended. A shard that finished early gave its worker back."""
-    seconds = max(0.0, (build.ended_at or 0.0) - (build.first_started_at or 0.0))
+    """The worker time of a build that has ended. A shard that finished early gave its worker back."""
+    if build.first_started_at is None:
+        return 0.0
+    seconds = max(0.0, (build.ended_at or 0.0) - build.first_started_at)
     lost = {each.shard: max(0.0, each.lost_at - each.started_at) for each in build.lost_shards}
     finished = (min(lost.get(result.shard, 0) + result.seconds, seconds) for result in build.results)
     return seconds * build.unfinished + sum(finished)

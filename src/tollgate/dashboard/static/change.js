@@ -7,7 +7,7 @@ import { buildPanel, failedTests, isProbe, isRebuild, kindOf, runTime } from "./
 import { h, patch } from "./dom.js";
 import { ago, count, duration, expected, moment, percent, plural } from "./format.js";
 import { GATE_FLAG } from "./gates.js";
-import { adminsWords, authorLink, card, changeLink, changeUrl, doubtPill, empty, facts, hash, linked, pill, row, several, standing, table, titleLink, titleOf, tone, verdictOf } from "./parts.js";
+import { adminsWords, authorLink, buildUrl, card, changeLink, changeUrl, doubtPill, empty, facts, hash, linked, pill, row, several, standing, table, titleLink, titleOf, tone, verdictOf } from "./parts.js";
 
 const MOST_COMMITS = 5;
 // The page waits no longer for its buttons.
@@ -108,7 +108,7 @@ function summary(change, causes, holdUp, status, actions, later) {
       From: change.ref,
       After: change.after && changeLink(change.after),
       "In place of": change.retry_of && changeLink(change.retry_of),
-      "Confirmed by": several(change.upheld_by, 4, (id) => h("a", { href: changeUrl(change.id, { build: id }) }, `build ${id}`)),
+      "Confirmed by": several(change.upheld_by, 4, (id) => h("a", { href: buildUrl(id) }, `build ${id}`)),
       Commit: hash(change.commit),
       "Merged as": hash(change.merged_as),
       Covers: change.covers.length > 1 && several(change.covers, MOST_COMMITS, hash),
