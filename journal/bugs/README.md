@@ -792,6 +792,7 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [new-status-shows-backups-main](new-status-shows-backups-main.md): `status` showed the backup's main after a restore (0.6.0)
 - [328-status-says-nothing-is-queued](328-status-says-nothing-is-queued.md): Between two leaders, `status` said that nothing was queued
 - [330-worker-time-and-link-to-a-control](330-worker-time-and-link-to-a-control.md): A class showed 499,890 hours of worker time, and a link to a control showed another build
+- [235-drained-report-omits-a-pause](235-drained-report-omits-a-pause.md): Once the queue had drained, the report laid no wait at a pause
 
 ## Commands
 

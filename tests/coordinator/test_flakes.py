@@ -282,3 +282,20 @@ async def test_scouts_and_hung_builds_are_not_useful_time(history):
         200,
         600,
     ]
+
+
+async def test_the_report_lays_the_wait_of_ended_changes_at_a_pause_that_has_ended(history):
+    gate = Story()
+    gate.pause()
+    gate.wait(1000)
+    gate.approve("A")
+    gate.wait(300)
+    gate.resume()
+    gate.wait(100)
+    gate.passes("A")
+    gate.approve("B")
+    gate.wait(200)
+    gate.passes("AB")
+    gate.expect(merged="AB")
+    report = await history(gate).report(gate.world.now, 1, 10, [], gate.world.state.past_pauses)
+    assert report.paused_share == 300 / (400 + 200)

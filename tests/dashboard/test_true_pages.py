@@ -1,10 +1,11 @@
 """What pages say after a sign-out, a failover or a retry, in Chromium."""
 
 import signal
+import time
 
 from playwright.sync_api import expect
 
-from tests.cluster.harness import Api
+from tests.cluster.harness import Api, until
 from tests.dashboard.test_actions import page, press  # noqa: F401
 from tests.dashboard.test_browser import gate  # noqa: F401
 from tests.signin.provider import running_provider
@@ -115,3 +116,17 @@ def test_a_change_whose_retry_has_landed_advises_no_retry(gate, page, tmp_path):
     page.goto(f"{api.urls[0]}/#/changes/{change}?token={api.token}")
     assert "tollgate retry" not in page.locator(".summary").inner_text()
     expect(page.locator(".summary")).to_contain_text(f"approved again, as change {change + 1}")
+
+
+def test_the_report_names_a_pause_after_the_queue_has_drained(gate, page):
+    api = gate.up("--workers", 1)
+    gate.cli("pause", "--reason", "a freeze")
+    change = api.approve(gate.project.branch("held"))
+    # A pause of under a second is not remembered.
+    since = time.monotonic()
+    until(lambda: time.monotonic() > since + 2)
+    gate.cli("resume")
+    api.verdict(change)
+    page.goto(f"{api.urls[0]}/#/report?token={api.token}")
+    expect(page.locator(".days")).to_contain_text("Merging was paused for")
+    assert "Merging was paused for" in gate.cli("report").stdout

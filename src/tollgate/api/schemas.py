@@ -453,6 +453,9 @@ class Delay(Struct, kw_only=True):
 class Report(Struct, kw_only=True):
     # Worst first.
     slow_now: list[Delay]
+    # Of the time that the ended changes waited, the share in which merging was paused.
+    # Only the last 50 pauses that have ended count.
+    paused_share: float = 0.0
     since: float
     total: Usage
     # Latest first.

@@ -122,6 +122,8 @@ async def report(gate: Gate, days: int, limit: int) -> None:
     uses = [use for use in USES if found["total"]["worker_seconds"][use]]
     heads = ["merged", "failed", "median wait", "slowest 1%", "worker time", *uses]
     print_table(["day (UTC)", *heads], [_usage_row(day, uses) for day in (*found["days"], found["total"])])
+    if paused := found.get("paused_share"):
+        say(f"Merging was paused for {_share(paused, 1)} of the time that these changes waited.")
     click.echo()
     if classes := found.get("classes"):
         print_table(["class", *heads], [_usage_row(each, uses) for each in classes])

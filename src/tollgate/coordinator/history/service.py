@@ -11,7 +11,7 @@ from tollgate.coordinator.history.catalog import DAY_SECONDS, DIGITS, CatalogErr
 from tollgate.coordinator.history.flakes import flaky_tests
 from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.search import Search
-from tollgate.coordinator.history.usage import usage
+from tollgate.coordinator.history.usage import paused_share, usage
 
 T = TypeVar("T")
 
@@ -59,7 +59,14 @@ class HistoryQueries:
         unindexed = await self._indexer.refresh("endings", "builds", timeout_seconds=CATCH_UP_SECONDS)
         return Flakes(flakes=await self._read(lambda db: flaky_tests(db, limit)), unindexed=unindexed)
 
-    async def report(self, now: float, days: int, limit: int, slow_now: list[Delay]) -> Report:
+    async def report(
+        self,
+        now: float,
+        days: int,
+        limit: int,
+        slow_now: list[Delay],
+        pauses: Sequence[tuple[float, float]] = (),
+    ) -> Report:
         unindexed = await self._indexer.refresh("endings", "builds", timeout_seconds=CATCH_UP_SECONDS)
         since = (now // DAY_SECONDS - days + 1) * DAY_SECONDS
         not_shown = self._indexer.not_shown_as_ended
@@ -67,6 +74,7 @@ class HistoryQueries:
         return Report(
             since=since,
             slow_now=slow_now,
+            paused_share=await self._read(lambda db: paused_share(db, since, not_shown, pauses)),
             total=total,
             days=by_day,
             projects=by_project[:limit],

@@ -5,6 +5,7 @@ import math
 import sqlite3
 import time
 from collections import defaultdict
+from collections.abc import Sequence
 
 import msgspec
 
@@ -31,6 +32,17 @@ SELECT CAST(b.ended_at / {DAY_SECONDS} AS INTEGER), iif(b.change IS NULL, '{MAIN
     WHEN e.build = b.id THEN 'useful' ELSE 'discarded' END, sum(worker_seconds)
 FROM builds AS b LEFT JOIN endings AS e ON e.id = b.change
 WHERE b.ended_at >= :since AND coalesce(e.id, 0) NOT IN {NOT_SHOWN} GROUP BY 1, 2, 3, 4
+"""
+# The longest wait bounds the endings that a pause can have touched.
+PAUSED = f"""
+SELECT total(max(0, min(ended_at, :end) - max(ended_at - waited_ms / 1000.0, :start)))
+FROM endings INDEXED BY endings_by_time
+WHERE ended_at BETWEEN max(:start, :since) AND :end + :longest
+    AND state != 'withdrawn' AND id NOT IN {NOT_SHOWN}
+"""
+WAITED = f"""
+SELECT total(waited_ms) / 1000, max(waited_ms) / 1000.0
+FROM endings WHERE day >= :day AND state != 'withdrawn' AND id NOT IN {NOT_SHOWN}
 """
 
 
@@ -86,6 +98,18 @@ def usage(
         _costliest_first(projects),
         _costliest_first(classes if has_classes else {}),
     )
+
+
+def paused_share(
+    db: sqlite3.Connection, since: float, not_shown: list[int], pauses: Sequence[tuple[float, float]]
+) -> float:
+    """The share of the ended changes' waits that fell within these pauses."""
+    values = {"since": since, "day": since // DAY_SECONDS, "not_shown": json.dumps(not_shown)}
+    waited, longest = db.execute(WAITED, values).fetchone() if pauses else (0, 0)
+    if not waited:
+        return 0.0
+    spans = (values | {"start": start, "end": end, "longest": longest} for start, end in pauses)
+    return float(sum(db.execute(PAUSED, span).fetchone()[0] for span in spans) / waited)
 
 
 def _costliest_first(tallies: dict[str, _Tally]) -> list[Usage]:

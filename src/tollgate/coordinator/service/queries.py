@@ -157,7 +157,8 @@ class Queries:
 
     async def report(self, days: int, limit: int) -> Report:
         async with self._guard.confirmed():
-            return await self._history.report(self._engine.now(), days, limit, self._views.delays())
+            now, pauses = self._engine.now(), self._engine.state.past_pauses
+            return await self._history.report(now, days, limit, self._views.delays(), pauses)
 
     async def story(self, id: int) -> Story:
         async with self._guard.confirmed():

@@ -27,13 +27,14 @@ export function reportPage() {
     const report = await get("report", { days });
     const spans = SPANS.map((span) => h("a.button", { href: `#/report?days=${span}`, "aria-current": span === days && "true" }, span > 1 ? `${span} days` : "Today"));
     const more = report.more_projects > 0 && `and ${count(report.more_projects)} more`;
+    const paused = report.paused_share > 0 && h("p.dim.about", {}, `Merging was paused for ${share(report.paused_share, 1)} of the time that these changes waited.`);
     const uses = Object.keys(USES).filter((use) => report.total.worker_seconds[use] > 0);
     return () => {
       document.title = "Report · Tollgate";
       patch(
         element,
         causes(report.slow_now, status),
-        card("usage.days", "By day, in UTC", spans, indexing(report.unindexed), usage("Day", report.days.length > 1 ? [...report.days, report.total] : report.days)),
+        card("usage.days", "By day, in UTC", spans, indexing(report.unindexed), usage("Day", report.days.length > 1 ? [...report.days, report.total] : report.days), paused),
         report.classes.length > 0 && card("usage.classes", "By class", null, usage("Class", report.classes)),
         card("usage.projects", "By project", more, usage("Project", report.projects)),
         report.days.length > 0 && card("words", "What the words mean", null, glossary([...COLUMNS, ...uses.map((use) => USES[use])])),
