@@ -407,6 +407,7 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [new-cancel-while-held](new-cancel-while-held.md): A `/cancel` was ignored while a token's approval waited for a place in its class (0.8.0)
 - [new-admins-key-names-a-pull-request](new-admins-key-names-a-pull-request.md): An admin's key was read as a pull request's number (0.8.0)
 - [new-refusal-holds-up-a-try](new-refusal-holds-up-a-try.md): On GitHub, a reader's `/try` kept a maintainer's from starting (0.7.0)
+- [333-spent-try-cancel-is-refused](333-spent-try-cancel-is-refused.md): A `/try cancel` that had worked was refused later
 
 ## A team's own CI
 

@@ -141,16 +141,22 @@ class TryCommands:
         self, pull: Pull, command: Event, mergers: frozenset[str], tries: dict[str, TryView]
     ) -> None:
         """`tries` is kept up to date."""
+        is_cancel = (words := TRY.match(command.text)) and words["cancel"]
+        earlier = tries.keys() & {
+            self._terms.key(pull, each) for each in pull.events[: pull.events.index(command)]
+        }
+        live = [key for key in earlier if tries[key].state in ("waiting", "running")]
+        # A cancel that worked has no comment of its own, so every later reading finds it unanswered.
+        if is_cancel and not live and any(tries[key].state == "cancelled" for key in earlier):
+            return
         if why := self._objection(pull, command, mergers):
             text, minor = self._messages.refusal(why), command.by not in mergers
             await self._say(pull, command.id, "ended", text, minor=minor)
-        elif (words := TRY.match(command.text)) and words["cancel"]:
-            earlier = {self._terms.key(pull, each) for each in pull.events[: pull.events.index(command)]}
-            live = [key for key in earlier & tries.keys() if tries[key].state in ("waiting", "running")]
+        elif is_cancel:
             for key in live:
                 tries[key] = await self._service.call_off(tries[key].id, f"{command.by} asked for that")
             # Each that is cancelled says so itself.
-            if not any(tries[key].state == "cancelled" for key in earlier & tries.keys()):
+            if not any(tries[key].state == "cancelled" for key in earlier):
                 await self._say(pull, command.id, "ended", self._messages.nothing_to_cancel())
         else:
             request = TryRequest(commit=pull.head, key=self._terms.key(pull, command))
