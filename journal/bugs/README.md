@@ -794,6 +794,7 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [328-status-says-nothing-is-queued](328-status-says-nothing-is-queued.md): Between two leaders, `status` said that nothing was queued
 - [330-worker-time-and-link-to-a-control](330-worker-time-and-link-to-a-control.md): A class showed 499,890 hours of worker time, and a link to a control showed another build
 - [235-drained-report-omits-a-pause](235-drained-report-omits-a-pause.md): Once the queue had drained, the report laid no wait at a pause
+- [331-small-faults-of-the-dashboard](331-small-faults-of-the-dashboard.md): Five smaller faults of the dashboard
 
 ## Commands
 

@@ -5,6 +5,7 @@ import time
 
 from playwright.sync_api import expect
 
+from tests.cluster.early import LARGE_POOL, EarlyJob
 from tests.cluster.harness import Api, until
 from tests.dashboard.test_actions import page, press  # noqa: F401
 from tests.dashboard.test_browser import gate  # noqa: F401
@@ -130,3 +131,56 @@ def test_the_report_names_a_pause_after_the_queue_has_drained(gate, page):
     page.goto(f"{api.urls[0]}/#/report?token={api.token}")
     expect(page.locator(".days")).to_contain_text("Merging was paused for")
     assert "Merging was paused for" in gate.cli("report").stdout
+
+
+def test_a_long_title_does_not_cut_off_the_mark_of_an_urgent_change(gate, page):
+    api = gate.up("--workers", 1)
+    gate.hold()
+    gate.cli("promote", api.approve(gate.project.branch("long-" * 30 + "title")), "--urgent")
+    page.set_viewport_size({"width": 1280, "height": 800})
+    page.goto(f"{api.urls[0]}/#/?token={api.token}")
+    expect(page.locator(".queue").get_by_text("urgent", exact=True)).to_be_in_viewport(ratio=0.99)
+
+
+def test_the_quarantine_takes_no_blank_name_and_says_what_it_replaces(gate, page):
+    api = gate.up("--workers", 1)
+    page.goto(f"{api.urls[0]}/#/flakes?token={api.token}")
+    press(page, "Quarantine…")
+    expect(page.get_by_role("dialog")).to_contain_text("this replaces its reason and expiry")
+    page.get_by_label("Test, as a job names it").fill("   ")
+    page.get_by_label("Reason").fill("flaky")
+    expect(page.locator("dialog input:invalid")).to_have_count(1)
+
+
+def test_a_gates_address_is_a_page_even_if_there_are_no_gates(gate, page):
+    api = gate.up("--workers", 1)
+    answer = page.goto(f"{api.urls[0]}/gates/nope/")
+    assert answer.status == 404 and "text/html" in answer.headers["content-type"]
+    expect(page.locator("body")).to_contain_text("There is no gate named nope")
+
+
+def test_a_click_on_a_build_brings_its_panel_into_view(gate, page):
+    api = gate.up("--workers", 1)
+    api.verdict(change := api.approve(gate.project.branch("good")))
+    page.set_viewport_size({"width": 1280, "height": 300})
+    page.goto(f"{api.urls[0]}/#/changes/{change}?token={api.token}")
+    expect(page.locator(".build")).to_be_visible()
+    expect(page.locator(".build")).not_to_be_in_viewport()
+    page.locator(".builds tbody a").last.dispatch_event("click")
+    expect(page.locator(".build")).to_be_in_viewport()
+
+
+def test_the_advice_for_a_child_names_a_parent_that_was_withdrawn_after_it_failed(gate, page, tmp_path):
+    gate.job = (job := EarlyJob(tmp_path)).command
+    api = gate.up(*LARGE_POOL)
+    api.verdict(api.approve(gate.project.branch("first")))
+    until(lambda: not api.status()["workers"]["busy"])
+    job.hold_proofs()
+    parent = api.approve(gate.project.branch("parent", {"broken": "x"}))
+    child = api.approve(gate.project.branch("child"), after=parent)
+    api.verdict(api.approve(gate.project.branch("behind")))
+    gate.cli("withdraw", parent)
+    assert api.endings(parent, child) == ["failed", "failed"]
+    page.goto(f"{api.urls[0]}/#/changes/{child}?token={api.token}")
+    expect(page.locator(".summary")).to_contain_text(f"tollgate retry {parent} {child}")
+    assert len(gate.json("retry", parent, child)) == 2

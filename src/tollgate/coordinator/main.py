@@ -4,6 +4,7 @@ import contextlib
 import gc
 import itertools
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -22,6 +23,7 @@ from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.lease import LeaseHelper
 from tollgate.coordinator.leadership.metrics import Metrics
 from tollgate.coordinator.storage.moved_rows import MovedRows
+from tollgate.dashboard.routes import errors_as_pages
 from tollgate.forge.registry import git_credentials
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
@@ -81,7 +83,8 @@ async def run_coordinator(
         # Listen first: a second copy of this coordinator stops here, before it touches the mirror.
         url = config.cluster.coordinators[name]
         app = Api(context, election).app
-        app.router.add_route("*", GATE_ROUTE + "/{tail:.*}", _no_other_gate)
+        refuse = partial(errors_as_pages, handler=_no_other_gate, link="/", label="Go to the queue.")
+        app.router.add_route("*", GATE_ROUTE + "/{tail:.*}", refuse)
         await stack.enter_async_context(
             serve_locally(app, socket_file) if socket_file else serve(app, url, config.security)
         )

@@ -63,14 +63,16 @@ def add_routes(app: web.Application, coordinators: Iterable[str] = ()) -> None:
 
 
 @web.middleware
-async def errors_as_pages(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Shows an error as a page, when a browser asks the front for a gate that does not run."""
+async def errors_as_pages(
+    request: web.Request, handler: Handler, link: str = "/#/gates", label: str = "See all gates."
+) -> web.StreamResponse:
+    """Shows an error as a page, when a browser asks for a gate that does not run."""
     try:
         return await handler(request)
     except TollgateError as error:
         if not _wants_page(request):
             raise
-        return _error_page(error.status, str(error), "/#/gates", "See all gates.")
+        return _error_page(error.status, str(error), link, label)
 
 
 def _wants_page(request: web.Request) -> bool:

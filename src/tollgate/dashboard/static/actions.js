@@ -66,9 +66,9 @@ const ACTIONS = {
   }),
   quarantine: (_, test) => ({
     question: test ? "Quarantine this test?" : "Quarantine a test?",
-    about: "Builds that are planned from now on may excuse its failures, unless they hold an edit of its own file. Running builds go on as they are.",
+    about: "Builds that are planned from now on may excuse its failures, unless they hold an edit of its own file. Running builds go on as they are. If the test is listed already, this replaces its reason and expiry.",
     fields: [
-      !test && field("Test, as a job names it", { name: "name", required: "", maxlength: 300 }),
+      !test && field("Test, as a job names it", { name: "name", required: "", pattern: ".*\\S.*", title: "Name it, in more than spaces", maxlength: 300 }),
       field("Reason", { name: "reason", required: "", pattern: ".*\\S.*", title: "Say why, in more than spaces", maxlength: 300 }),
       field("Until (in two weeks, if left empty)", { name: "until", type: "datetime-local" }),
       field("Its file or folder (if its name does not say)", { name: "file", maxlength: 300 }),

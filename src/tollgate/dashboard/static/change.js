@@ -23,6 +23,9 @@ export function changePage(id) {
   // What the reader may do changes only with the change's state, and with whether it may return.
   let allowed = { state: null, actions: [] };
 
+  // The build that the address named at the last drawing.
+  let chosen;
+
   async function askAllowed(state) {
     const asked = (allowed = { state, actions: [] });
     await get(`changes/${id}/actions`).then((answer) => Object.assign(asked, answer), () => (asked.state = null));
@@ -40,6 +43,8 @@ export function changePage(id) {
       patch(top, summary(change, causes, holdUp, status, later ? [] : allowed.actions, later), adviceCard(change), history(change, own, shown));
       patch(bottom, search(change, probes, shown), appeal(change, builds.filter(isRebuild), shown));
       panel.show(shown, parameters.get("shard"), shown && excused(change, shown));
+      const [before, named] = [chosen, (chosen = parameters.get("build"))];
+      if (named && before !== undefined && named !== before) panel.element.scrollIntoView();
     };
   }
 
@@ -65,7 +70,7 @@ function nextStep({ id, state, confirmation, reason, note, because_of: others, p
   // Such a note says what to do.
   if (state !== "failed" || (reason === "conflict" && note)) return null;
   const retry = h("code", {}, `tollgate retry ${id}${GATE_FLAG}`);
-  const withdrawn = causes.filter((each) => each.state === "withdrawn").map((each) => each.id);
+  const withdrawn = causes.filter((each) => each.state === "withdrawn" || each.called_off).map((each) => each.id);
   if (reason === "parent" && withdrawn.length) {
     return ["It depends on withdrawn work. To land that too, run ", h("code", {}, `tollgate retry ${withdrawn.join(" ")} ${id}${GATE_FLAG}`), ". Otherwise, approve a commit without it."];
   }
