@@ -240,6 +240,7 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [278-mass-retry-never-ends](278-mass-retry-never-ends.md): A retry of 1,000 changes got nothing done on a busy leader
 - [new-refused-pin-starves-approvals](new-refused-pin-starves-approvals.md): One commit whose pin the host refused kept all approvals out
 - [new-repeat-over-a-later-order](new-repeat-over-a-later-order.md): A command carried its order out twice, over another admin's later order (0.7.0)
+- [334-fix-after-revert-lands-alone](334-fix-after-revert-lands-alone.md): After a revert, the mended branch merges without its feature (open)
 
 ## Merges, squashes and the mirror
 
@@ -659,6 +660,7 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [325-udp-differs](325-udp-differs.md): UDP differed in a seal
 - [326-relay-drops-what-a-call-carries](326-relay-drops-what-a-call-carries.md): The relay dropped the caller's address, passed descriptors and keepalive
 - [new-quarantine-without-a-file](new-quarantine-without-a-file.md): An edit of a quarantined test's own file was excused, if that file spelled no part of its name
+- [332-failing-try-is-lost](332-failing-try-is-lost.md): A failing try reads as `lost` on a tight disk (open)
 
 ## Secrets and access
 

@@ -239,3 +239,11 @@ async def test_a_parent_that_shares_its_childs_squash_is_undone_alone(site):
     assert (await site.verdict(fix.id)).merged_as == (await site.verdict(parent.id)).merged_as
     await revert(site, parent.id)
     assert names(site) == "B"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an approval does not look for reverted work")
+async def test_a_fix_on_a_reverted_branch_brings_the_work_back_or_says_that_it_does_not(site):
+    await site.elect()
+    await revert(site, await landed(site, feature := site.host.change("A")))
+    mended = await site.verdict((await site.approve(site.host.change("B", feature))).id)
+    assert names(site) == "AB" or "revert" in repr(mended).lower()

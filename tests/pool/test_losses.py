@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.pool.test_spare_workers import set_aside
 from tests.pool.world import PLAIN, World
 from tollgate.core.effects import Dispatch
 from tollgate.core.outcomes import Lost
@@ -55,3 +56,17 @@ def test_a_worker_that_restarts_before_it_is_heard_is_not_given_its_shard_again(
     world.report("m0-0", boot="2")
     world.settle()
     assert (list(world.heard.lost), world.starts) == ([1], [])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the pool learns no precaution from a side build"
+)
+def test_a_try_that_asked_for_all_the_room_gets_it_the_next_time():
+    world = World(machines=1, each=1, shards=1)
+    set_aside(world, 10)
+    lost = Lost(fault="nobody", why="no", needs=(ALL_THE_ROOM,))
+    world.report("m0-0", held=replace(world.reports["m0-0"].held, outcome=lost))
+    world.release(10)
+    set_aside(world, 11)
+    assert world.reports["m0-0"].held.build == 11
+    assert world.starts[-1].precautions == (ALL_THE_ROOM,)
