@@ -442,6 +442,7 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 
 ## Restores, take-overs and dry runs
 
+- [new-two-gaps-in-the-fixes-of-restores](new-two-gaps-in-the-fixes-of-restores.md): An unseen `/cancel` of a failed pull request, and the refs of 0.7.0 (0.8.0)
 - [051-take-over-after-dry-run](051-take-over-after-dry-run.md): A take-over after a dry run dropped verdicts, and landed a withdrawn commit
 - [052-other-branchs-backup](052-other-branchs-backup.md): Another branch's backup was restored without a word
 - [053-damaged-backup](053-damaged-backup.md): A damaged backup was accepted, and wiped the store
@@ -745,6 +746,7 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 
 ## Sign-in
 
+- [new-userinfo-down-at-sign-in](new-userinfo-down-at-sign-in.md): One outage of userinfo let a locked account keep its rights (0.8.0)
 - [198-chosen-username](198-chosen-username.md): Someone who chose another's address as their user name could withdraw that person's changes
 - [232-providers-habits](232-providers-habits.md): Sign-in failed with the habits of common providers
 - [240-sign-out-leaves-tabs](240-sign-out-leaves-tabs.md): Signing out did not end the sign-in

@@ -9,6 +9,7 @@ from tests.coordinator.backups import catch_up_from, resume, take_backup
 from tests.coordinator.rig import FakePool, until
 from tests.git.rig import FENCE, run_git
 from tollgate.base.config import Job
+from tollgate.coordinator.landing import outbox
 from tollgate.coordinator.merging import job_bases
 from tollgate.coordinator.restore.last_seen import LastSeen
 from tollgate.core.gate import Gate
@@ -340,6 +341,13 @@ async def test_nor_does_anything_else_that_voids_it(site, jobs, by):
 async def test_a_restore_widens_nothing_for_a_change_that_has_not_failed(site, jobs):
     build = await lose_a_landing(site, jobs, trusts_refs=True)
     assert (jobs.diffs[build.id].keys(), jobs.tickets[build.id].every_file) == ({"b/code"}, False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that fence does not say which have failed")
+async def test_nor_if_release_0_7_0_wrote_the_fence(site, jobs, monkeypatch):
+    monkeypatch.setattr(outbox, "replace", lambda orders, debts: orders)
+    build = await lose_a_landing(site, jobs, trusts_refs=True)
+    assert not jobs.tickets[build.id].every_file
 
 
 async def test_a_change_whose_base_is_lost_runs_every_job(site, jobs):

@@ -631,6 +631,18 @@ def test_a_restore_does_not_forget_that_the_gate_has_asked_again(world):
     assert world.may_land(pull.changes[0])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost rows tell of that change")
+def test_nor_an_unseen_change_that_it_had_not_asked_about(world):
+    """It asks nothing about a failed pull request, which may still return."""
+    backup, pull = dict(world.rows), queued(world)
+    world.miss_a_change_of(pull)
+    world.runner.run(world.comment(pull.number, "An answer to some other command."))
+    world.dates[pull.number] = pull.pull.events[-1].at
+    world.tick()
+    restore(world, backup)
+    assert not world.may_land(pull.changes[0])
+
+
 def test_a_command_that_was_waiting_must_be_given_again_after_a_restore(world):
     """Only the store would know of a request for changes that was deleted since."""
     backup, pull = dict(world.rows), world.open()

@@ -233,6 +233,13 @@ async def test_a_userinfo_that_refuses_stops_only_a_sign_in_that_lacks_its_group
         await sign_in(idp, coordinator(idp), groups=None)
 
 
+@pytest.mark.parametrize("status", [429, 502])
+async def test_a_userinfo_that_is_down_stops_any_sign_in(idp, status):
+    idp.faults["/userinfo"] = (status, "")
+    with pytest.raises(Unavailable, match="userinfo"):
+        await sign_in(idp, coordinator(idp))
+
+
 @pytest.mark.parametrize("is_google", [False, True])
 async def test_a_provider_without_the_scope_for_a_refresh_token_is_asked_in_googles_way(
     idp, monkeypatch, is_google

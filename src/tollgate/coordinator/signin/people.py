@@ -16,7 +16,7 @@ from tollgate.api.schemas import Session, SessionRequest, SignInRequest, SignInS
 from tollgate.base.config import Config, Oidc
 from tollgate.base.errors import Unavailable
 from tollgate.base.gates import DEFAULT_GATE, GATE_NAME, gate_path
-from tollgate.coordinator.signin.provider import Claims, Grant, Provider
+from tollgate.coordinator.signin.provider import Claims, Grant, Outage, Provider
 from tollgate.coordinator.signin.sessions import Renewals
 from tollgate.core.model import caseless
 from tollgate.runtime.tokens import Caller, Forbidden, Right, Tokens, Unauthorized
@@ -52,9 +52,10 @@ class People:
             claims, grant = await self.provider.redeem(request.code, request.redirect_uri, request.verifier)
         try:
             userinfo = await self.provider.userinfo(grant, claims["sub"])
-        except Unavailable:
+        except Unavailable as error:
             # Some providers refuse their own access token there, and only the groups are needed.
-            if groups not in claims:
+            # An outage does not show that this one does, and the session would never ask there again.
+            if isinstance(error, Outage) or groups not in claims:
                 raise
             userinfo = {}
         expires_at = int(time.time() + 3600 * self._settings.session_hours)
