@@ -335,7 +335,9 @@ async def test_a_job_runs_under_a_python_that_was_built_for_an_old_c_library(tmp
 
 @pytest.mark.parametrize("is_idle", [True, False])
 async def test_a_frozen_reaper_is_replaced_and_its_job_has_no_verdict(tmp_path, monkeypatch, is_idle):
-    job, _ = start(tmp_path, BROOD + "until test -e $OUTSIDE/end; do sleep 0.02; done", lease=5)
+    job, _ = start(
+        tmp_path, BROOD + "until test -e $OUTSIDE/end; do sleep 0.02; done", lease=60 if is_idle else 5
+    )
     frozen = psutil.Process(await reaper_of(tmp_path))
     if is_idle:
         (tmp_path / "end").touch()
