@@ -581,6 +581,7 @@ Roll-backs and pools of mixed releases [ended with 0.7.0](../one-protocol.md).
 
 ## Jobs and their sandbox
 
+- [new-seal-has-routes-of-its-own](new-seal-has-routes-of-its-own.md): A seal had routes that the machine lacked, and refuses late (0.8.0)
 The tracer and the watches of ports and homes have since given way to [sealed jobs](../sealed-jobs.md).
 
 - [068-neighbours-server](068-neighbours-server.md): A job tested its neighbour's server

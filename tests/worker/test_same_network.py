@@ -158,6 +158,41 @@ for host in ("fe80::1", "fe80::2"):
     assert sealed == plain
 
 
+ONLY_ON_LOOPBACK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no link has such an address")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        pytest.param("ip link add old type bridge; ip address add 10.99.0.7/25 dev old", id="a link is down"),
+        pytest.param("ip address add 10.99.0.7/25 dev ours9 noprefixroute", id="an address has no route"),
+        pytest.param(
+            "ip -4 address flush dev ours9; ip -4 address flush dev ours88; "
+            "ip address add 10.9.0.2/32 dev lo; ip route add 10.9.0.1 dev ours9; "
+            "ip route replace default via 10.9.0.1 src 10.9.0.2",
+            id="only the loopback has addresses",
+            marks=ONLY_ON_LOOPBACK,
+        ),
+    ],
+)
+def test_a_job_has_the_machines_routes_and_no_others(tmp_path, change):
+    code = "print(socket.create_connection(('10.99.0.1', EVERYWHERE), PATIENCE_SECONDS).getsockname()[0])"
+    plain, sealed = on_machine_and_sealed(tmp_path, python(code), change=change)
+    if plain not in (["10.88.0.2"], ["10.9.0.2"]):
+        pytest.fail(f"the machine itself can't call: {plain}")
+    assert sealed == plain
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the machine must refuse the call too")
+def test_a_closed_tcp_port_has_refused_by_the_time_that_connect_returns(tmp_path):
+    code = f"""
+def is_refused_at_once():
+    (client := socket.socket()).setblocking(False), client.connect_ex(("127.0.0.1", {CLOSED}))
+    return client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+print(all(is_refused_at_once() for _ in range(1000)))"""
+    assert on_machine_and_sealed(tmp_path, python(code)) == [["True"]] * 2
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

@@ -26,7 +26,8 @@ ROUTE_TARGET, ROUTE_LINK, ROUTE_GATEWAY, ROUTE_METRIC, ROUTE_SOURCE = 1, 4, 5, 6
 ADDRESS_PARTS = (1, 2, 4)
 TUNSETIFF, TUNSETPERSIST, IFF_TAP, IFF_NO_PI, IFF_UP, IFF_NOARP = 0x400454CA, 0x400454CB, 2, 0x1000, 1, 0x80
 MAIN_TABLE, BOOT, UNICAST, ON_LINK, GLOBAL_SCOPE = 254, 3, 1, 4, 0
-LOOPBACK, READY_AT_ONCE = 1, 2
+LOOPBACK = 1
+ADDRESS_FLAGS, READY_AT_ONCE, WITHOUT_ROUTE = 8, 2, 0x200
 _LINK, _ADDRESS, _ROUTE = struct.Struct("=2xHiII"), struct.Struct("=BBBBi"), struct.Struct("=BB2xBBBBI")
 # Reserved for documentation. Only the route to them is looked up.
 _FAR_AWAY: dict[int, str] = {socket.AF_INET: "198.51.100.1", socket.AF_INET6: "2001:db8::1"}
@@ -101,10 +102,10 @@ class Interfaces:
         in_job = {LOOPBACK: LOOPBACK} | {each.on_machine: each.in_job for each in links}
         for each in self._addresses:
             if each.link in in_job:
-                address = _ADDRESS.pack(
-                    each.family, each.prefix, READY_AT_ONCE, each.scope, in_job[each.link]
-                )
-                _create(NEW_ADDRESS, address, each.parts)
+                # The machine may have no route to an address's subnet, so a link gets only those that it has.
+                flags = READY_AT_ONCE if each.link == LOOPBACK else READY_AT_ONCE | WITHOUT_ROUTE
+                address = _ADDRESS.pack(each.family, each.prefix, 0, each.scope, in_job[each.link])
+                _create(NEW_ADDRESS, address, each.parts | {ADDRESS_FLAGS: _number(flags)})
         for family, prefix, link, parts in self._routes:
             flags = ON_LINK if ROUTE_GATEWAY in parts else 0
             route = _ROUTE.pack(family, prefix, MAIN_TABLE, BOOT, GLOBAL_SCOPE, UNICAST, flags)
