@@ -19,3 +19,5 @@
 
 **Cost.** A first copy reads nothing. A repeat reads the records since its first date, and only if some admin has given an order since. To keep those few, a 428 now gives the latest date, and not that of the last order. That read was not timed.
 A drain or a quarantine that never arrived is refused too, if a contrary order came while the command waited. A restore between two copies may lose both orders, and the repeat is then carried out.
+
+**A regression.** The whole suite found that a client which is used again got 409 for undoing its own last order: it had sent that order's date as its first. A date that an earlier request left, and that the gate refuses, no longer counts as a first copy's. `test_one_client_may_undo_its_own_orders_in_turn` shows it.

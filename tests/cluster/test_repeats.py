@@ -61,6 +61,16 @@ def test_a_repeat_undoes_no_later_order_and_minds_no_other(gate):
     assert [each["test"] for each in api.get("/v1/quarantine")["tests"]] == ["test_other"]
 
 
+def test_one_client_may_undo_its_own_orders_in_turn(gate):
+    api = gate.up("--workers", 1)
+
+    async def send():
+        async with Client(api.urls, api.token, patience=120, dates_requests=True) as client:
+            return [(await client.request(*each)).status for each in (QUARANTINE, UNQUARANTINE) * 2]
+
+    assert asyncio.run(send()) == [200] * 4
+
+
 @pytest.mark.parametrize(
     ("arrives", "is_undone"), [(False, False), (True, False), (True, True)], ids=["lost", "done", "undone"]
 )

@@ -165,10 +165,13 @@ class Client:
         url = self._current = self._current or await self._first_alive()
         failures: list[Reply] = []
         of_a_repeat: dict[str, str] = {}
+        inherited = self._headers.get(SEEN_HEADER)
         while True:
             sent_with = self._headers.get(SEEN_HEADER)
             reply = await self._attempt(url, method, path, body, query, self._headers | of_a_repeat)
-            if sent_with and sent_with != NO_DATE:
+            # An earlier request's date is outdated by that very order, which this one may mean to undo.
+            was_outdated = sent_with == inherited and reply.status == Undated.status
+            if sent_with and sent_with != NO_DATE and not was_outdated:
                 of_a_repeat.setdefault(FIRST_SEEN_HEADER, sent_with)
             if reply.status == Undated.status and self._learns_from(reply, sent_with):
                 continue
