@@ -40,6 +40,8 @@ Three things went wrong on the way.
 
 | For | Records, rows and fields |
 | --- | --- |
-| Returns | `work`, `is_retry` and `first_change` of an approval. Without `work`, a replay judges it by the rule of 0.7.0. A change's `replaced_by`, `is_in_replacement` and `left_for_check`, and `Withdrawn.for_check`. |
+| Returns | `work`, `is_retry` and `first_change` of an approval. Without `work`, a replay judges it by the rule of 0.7.0. A change's `replaced_by`, `is_in_replacement`, `left_for_check` and `called_off_at`. `Withdrawn.for_check` and the record `waiver_ended`. The forge's rows `return/ID` are no longer read: format 7 can't show that such a request still stands, so its author is told to ask again. |
 | Restores | An ending's `aftermath`, `listing` and `barred`, and `State.saved_aftermaths`. The records `aftermaths_saved`, `aftermath_recovered`, `list_recovered` and `debts_recovered`. `debts` among the fence's orders. |
 | Each job's own record | A shard result's `job` and `job_shard`, `PassesOwed.failed_in`, `State.passes_by_job` and `Elected.shard_jobs`. The thresholds `is_strict_on_luck` and `remembered_jobs`. |
+| Tries | `State.secret_names` is gone, and is ignored in old snapshots. A start order has the gate's `secrets`. |
+| Sign-in | The row `sign-in-era`, which all gates share and no backup has. No session of 0.7.0 names one, so all of those end. |

@@ -11,3 +11,5 @@
 **Test.** `test_a_dry_run_confirms_no_withdrawal_of_a_change_that_a_restore_could_bring_back`, in `tests/coordinator/test_restored_appeals.py`.
 
 **Cost.** None.
+
+**A gap.** Another independent, model-run tester approved a pending verdict's commit again in a dry run, and withdrew that. The gate confirmed it, and after a restore the first change returned. The rule had followed only retries and returns. It now goes by the commit, at the cost of one look at each open appeal for a dry run's withdrawal. `test_nor_of_a_new_approval_of_its_commit` shows it.

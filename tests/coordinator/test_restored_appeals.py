@@ -259,6 +259,15 @@ async def test_a_dry_run_confirms_no_withdrawal_of_a_change_that_a_restore_could
     assert not (history.state.queue or history.state.may_return(history.state.changes[failed]))
 
 
+async def test_nor_of_a_new_approval_of_its_commit(site, history):
+    await fail_early(history, commit := history.commit("needy"))
+    site.configure("repo", dry_run=True)
+    leader, site.farm.held = await lead_until_caught_up(site), True
+    again = await site.approve(commit, "another key")
+    with pytest.raises(Unavailable, match="once the gate is live"):
+        await leader.service.withdraw(again.id)
+
+
 async def test_a_deciding_build_that_ran_in_the_backup_ends_after_all_that_the_backup_saw(
     site, history, monkeypatch
 ):

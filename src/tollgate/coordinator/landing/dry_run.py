@@ -69,10 +69,13 @@ class DryRunOutbox(Outbox):
             )
 
     def _may_return_after_a_restore(self, id: int) -> bool:
-        """Whether it has an appeal from when the gate was live, or stands in for a change that has one."""
-        change, saved = self._state.changes.get(id), self._state.saved_aftermaths
-        earlier = (change.retry_of, change.first_change) if change else ()
-        return bool(change and change.reason) or not saved.keys().isdisjoint((id, *earlier))
+        """Whether it has an appeal from when the gate was live, or a change with one has its commit."""
+        changes, saved = self._state.changes, self._state.saved_aftermaths
+        if not (change := changes.get(id)):
+            return id in saved
+        holders = (each.id for each in map(changes.get, saved) if each and change.commit in each.covers)
+        earlier = (id, change.retry_of, change.first_change, *holders)
+        return bool(change.reason) or not saved.keys().isdisjoint(earlier)
 
     async def until_orders_saved(self) -> bool:
         return True
