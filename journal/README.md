@@ -284,6 +284,7 @@ A "target" or an "aim" is a figure that the project set out to reach, and "the f
 - [restored-promises](restored-promises.md): Promises that the manual of 0.5.0 had lost, and its contradictions. *Current.*
 - [contradictions](contradictions.md): Fifteen places where the documents disagreed. *Current.*
 - [release-checks](release-checks.md): The outside cases, and the last changes to tests, before 0.5.0. *Current.*
+- [changed-tests-0.8.0](changed-tests-0.8.0.md): A second reading of the tests that 0.8.0 removed or changed, with one change that it did not accept. *Current.*
 - [changed-tests-0.7.0](changed-tests-0.7.0.md): An outside check of the tests that 0.7.0 removed or changed. *Current.*
 - [outside-cases-0.7.0](outside-cases-0.7.0.md): The independent testers' cases on 0.7.0, and each that does not hold as it is. *Current.*
 - [clean-installs](clean-installs.md): The README's commands and two kinds of install, as an ordinary user on Python 3.11 and 3.15. *Current.*

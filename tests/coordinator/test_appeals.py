@@ -188,6 +188,7 @@ async def test_a_restore_knows_what_has_happened_since_the_verdict(site, backup_
         assert since == "nothing" or (await site.change(failed.id)).retried_as == returned
     else:
         assert since in await stays_out(site, failed)
+        assert (await site.change(failed.id)).called_off == (since == "withdrawn")
 
 
 async def test_nothing_returns_after_a_restore_without_the_origins_word(site):
