@@ -37,8 +37,8 @@ LISTED = {
     ("worker/shell/pytest_plugin.py", WORKER): [
         (
             "no teardown is excused",
-            'return call.when == "teardown" or FIXTURES',
-            "return FIXTURES",
+            'return call.when == "teardown" or FIXTURES_TEARDOWN in calls or is_unittests',
+            "return False",
         ),
         ("nor one during a set-up", " or FIXTURES_TEARDOWN in calls", ""),
         ("no test is switched off", "report.skipped and self._is_switched_off(call)", "False"),
