@@ -1,6 +1,6 @@
 # The tests that 0.8.0 removed or changed
 
-A second, model-run reader, who wrote none of these changes, compared the tests, the audit, the simulator's referees and the promises by what they check, from 1e6dfb28 to LAST. What follows is that reader's account.
+A second, model-run reader, who wrote none of these changes, compared the tests, the audit, the simulator's referees and the promises by what they check, from 1e6dfb28 to 600527d4. What follows is that reader's account.
 
 Most removed tests went with the shared caches, the proof by three hangs and the renewed requests. Several checks had been lost for behaviour that still exists, and are restored. **One change is not accepted, and still stands.**
 
@@ -44,7 +44,8 @@ So no small edit restores the check, and the declaration stays. To mend it, find
 | The tests and mutations of shared caches, remembered secrets, `MOST_DROPS` and three hangs | Their code is gone. Their successors demand more, and five expected failures now must pass. |
 | Tests that were reversed: an edit of the jobs ends no appeal, a restore writes no withdrawal, and one kind of return does not use up the other | Each asserted the bug that was to be fixed. Another test still reads "Still failed". |
 | The audit and the referees accept a return after a check, a rebuild under edited jobs, and another day for a proof after a restore | The manual states each. Under edited jobs, the audit can't compare which jobs were skipped. Both now refuse a proof by three hangs, except in a record of format 7. |
-| The other new expected failures | Each is strict, and shows a known issue. None had passed in 0.7.0 as a test. One, a title that the host refuses, passed for a while, until its fix was undone for hiding titles from a scan for secrets. |
+| `test_a_frozen_reaper_is_replaced_...` gives its first job a longer lease | Only where that job merely prepares an idle reaper. The job under test keeps its lease. |
+| The other new expected failures | Each is strict, and shows an open bug. None replaces a passing test of 0.7.0, but **a closed port's late refusal in a seal is a new bug,** which [the network's fix](same-network.md) chose as the lesser. Another, a title that the host refuses, passed for a while, until its fix was undone for hiding titles from a scan for secrets. |
 
 Two promises are narrower, on purpose. A later approval by the same author of the same files can now keep a change from returning, since in doubt it stays out. And after a restore, a pull request that was waiting needs `/merge` even if a command had asked for it. The other edits of `docs/promises.md` promise as much or more.
 
@@ -61,6 +62,14 @@ I ran each once on 0.7.0, and once on the new code.
 
 ## Mutations
 
-MUTS
+Of 68 mutations that are new or quote new lines, I ran 33. Thirty were noticed, and these were not:
+
+| Mutation | Why | Now |
+| --- | --- | --- |
+| "a restore keeps a withdrawal" | See above. | Noticed. |
+| "no teardown is excused" | It removed only one of two guards of the same case. | It removes the whole check, and is noticed. |
+| "a withdrawal passes on" | It had moved to `in_its_place`, which serves only held orders and a return that comes during a withdrawal. | Still unnoticed. |
+
+No test that I ran notices a broken `in_its_place`. The runner also copies no manual, so the tests of recipes fail in its copy, and it can then name no witness in `test_quarantine.py` that comes after them.
 
 I did not read the tests that are wholly new, except for their expected failures and the two that are named above, nor did I run `large_tools.py`.
