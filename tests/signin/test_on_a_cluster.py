@@ -1,5 +1,6 @@
 """`tollgate login`, a provider and a running gate."""
 
+import asyncio
 import json
 import os
 import signal
@@ -113,6 +114,34 @@ def test_a_restore_ends_every_sign_in(gate, tmp_path):
         assert status == 401 and "a restore" in answer["error"]
         until(lambda: api.status()["pauses"])
         assert Api(api.urls, json.loads(log_in("ada", api.urls[0], tmp_path))["token"]).get("/v1/me")
+
+
+def test_an_admin_whom_their_own_take_over_signs_out_is_told_what_to_do(gate, tmp_path):
+    with running_provider(tmp_path) as provider:
+        api = provider.serve(gate, "--workers", 1)
+        ada = {"TOLLGATE_URL": api.urls[0], "XDG_CONFIG_HOME": str(tmp_path / "ada")}
+        config = ("--config", gate.folder / "tollgate.toml")
+        tollgate("store", "backup", tmp_path / "backup", *config)
+        # The backup falls some epochs behind, so the leader that takes over steps down before it answers.
+        for _ in range(3):
+            gate.cli("down")
+            gate.cli("up")
+        api.endings(api.approve(gate.project.branch("one")))
+        gate.cli("down")
+        for file in list(gate.folder.rglob("store.sqlite*")):
+            file.unlink()
+        tollgate("store", "restore", tmp_path / "backup", *config)
+        asyncio.run(gate.cluster.start(gate.cluster.nodes()))
+        until(lambda: api.status()["other_gate"])
+        log_in("ada", api.urls[0], tmp_path)
+
+        told = refusal("take-over", **ada)
+        assert "most likely taken over" in told and "`tollgate login`" in told and "`tollgate status`" in told
+        # A command that never had a sign-in has done nothing.
+        assert refusal("take-over", **ada) == "Error: your sign-in has ended: run `tollgate login`"
+        until(lambda: "caught up" in (api.status()["paused"] or ""))
+        log_in("ada", api.urls[0], tmp_path)
+        assert "caught up" in tollgate("status", **ada).stdout
 
 
 def test_while_the_store_is_silent_a_session_learns_only_that(gate, tmp_path):

@@ -192,6 +192,31 @@ def test_the_password_in_a_connection_string_is_masked_anywhere(form):
     assert shown_by_job(b"app m4de+up==", {}, f"migrate {shlex.quote(value)}") == b"app ***"
 
 
+@pytest.mark.parametrize(
+    "form",
+    [
+        "nats://u:{}@a:4222,nats://u:{}@b:4222",
+        "amqp://u:{}@a/v;amqp://u:{}@b/v",
+        '["redis://:{}@a","redis://:{}@b"]',
+        "https://u:{}@a|https://b:8080|https://u:{}@c",
+        "nats://u:{}@a:4222,u:{}@b:4222",
+    ],
+)
+def test_each_password_in_a_list_of_urls_is_masked_by_itself(form):
+    value = form.format("m4de-up-one", "m4de-up-two")
+    assert shown_by_job(b"m4de-up-one m4de-up-two", {"PLAIN": value}) == b"*** ***"
+    assert shown_by_job(b"m4de-up-one m4de-up-two", {}, f"migrate {shlex.quote(value)}") == b"*** ***"
+
+
+@pytest.mark.parametrize("password", ["m4de,up", "m4de://up", "m4de@up,too"])
+def test_a_password_that_looks_like_a_list_is_masked_whole(password):
+    assert shown_by_job(password.encode(), {"PLAIN": f"nats://u:{password}@a"}) == b"***"
+
+
+def test_a_list_without_logins_has_no_password():
+    assert not passwords_in("https://a/x?to=ann,someone.with.a.long.name@corp,https://b:8080/@scope")
+
+
 def test_a_traced_value_of_endless_fields_gives_few_passwords():
     assert len(passwords_in("token=" * 10_000)) == 1
 

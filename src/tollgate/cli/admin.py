@@ -17,6 +17,7 @@ from tollgate.cli.output import print_json, print_table, say
 from tollgate.cli.unconfirmed import key_for
 from tollgate.cli.wording import pause_times
 from tollgate.core.explain import id_lists
+from tollgate.runtime.tokens import Unauthorized
 
 _STATUS_TRIES = 5
 
@@ -137,7 +138,17 @@ async def take_over(gate: Gate) -> None:
     Stop the other gate first. If it comes back, it can no longer push to the branch.
     """
     async with gate.client() as client:
-        _print_merging(gate, await client.call("POST", "/v1/take-over"))
+        # This tells a sign-in that had ended already from one that ends during the take-over.
+        await client.get("/v1/me")
+        reply = await client.request("POST", "/v1/take-over")
+    # A leader may step down as it takes over, and the repeat of the request then comes too late.
+    if reply.status == Unauthorized.status:
+        raise TollgateError(
+            "the gate has most likely taken over, but can't confirm that to you: a take-over ends every"
+            " sign-in, and yours has just ended. Sign in again with `tollgate login`, and run"
+            f" {gate.command('status')}. Repeat this command only if the status still asks for it"
+        )
+    _print_merging(gate, reply.result())
 
 
 @click.command()

@@ -77,8 +77,19 @@ def passwords_in(value: str) -> set[str]:
     for *quoted, with_spaces, bare in _PASSWORD_FIELD.findall(value):
         # Only among fields that end at a semicolon can a bare one have spaces.
         fields |= {*quoted, bare, bare.rstrip("\"'"), unquote(bare), with_spaces.strip() * (";" in value)}
-    logins = {secret for word in value.split() for secret in login_secrets(word) if secret}
+    logins = {secret for url in _urls_in(value) for secret in login_secrets(url) if secret}
     return logins | {each for each in fields if len(each) >= SHORTEST_SECRET and not _is_a_path(each)}
+
+
+def _urls_in(value: str) -> Iterator[str]:
+    """Each word, both whole and as a list of URLs, since a password may have any separator in it."""
+    for word in value.split():
+        yield word
+        for rest in word.split("://")[1:]:
+            yield (url := f"://{rest}")
+            if any(login_secrets(url)):
+                # Some lists name their scheme only once.
+                yield from (f"://{server}" for server in rest.split(","))
 
 
 def _is_a_path(text: str) -> bool:
