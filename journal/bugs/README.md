@@ -691,6 +691,7 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [new-deleted-folder-comes-back-open](new-deleted-folder-comes-back-open.md): A node made its deleted folder again, open to every account (0.6.0)
 - [new-known-secrets-crowd-out-traced](new-known-secrets-crowd-out-traced.md): A worker with many secrets did not learn those that a job traced (0.6.0)
 - [new-lock-of-up-readable](new-lock-of-up-readable.md): Another account could hold the lock of `up` (0.6.0)
+- [new-list-of-urls-unmasked](new-list-of-urls-unmasked.md): The passwords in a list of URLs were not masked (0.7.0)
 - [new-masked-path-hides-its-file](new-masked-path-hides-its-file.md): A fetched secret leaks if the path of its file is masked too (0.6.0)
 - [new-masks-erase-a-log](new-masks-erase-a-log.md): The masks erased a log that the job had written (0.6.0)
 - [new-masks-stop-learning](new-masks-stop-learning.md): The masks stopped learning, and missed three forms of trace (0.6.0)
@@ -748,6 +749,7 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 ## Sign-in
 
 - [new-userinfo-down-at-sign-in](new-userinfo-down-at-sign-in.md): One outage of userinfo let a locked account keep its rights (0.8.0)
+- [new-take-over-signs-out-its-admin](new-take-over-signs-out-its-admin.md): A take-over told its own admin only that their sign-in was refused (0.8.0)
 - [198-chosen-username](198-chosen-username.md): Someone who chose another's address as their user name could withdraw that person's changes
 - [232-providers-habits](232-providers-habits.md): Sign-in failed with the habits of common providers
 - [240-sign-out-leaves-tabs](240-sign-out-leaves-tabs.md): Signing out did not end the sign-in
