@@ -24,7 +24,7 @@ A watch could be blind: the kernel may have no instance left, the file system ma
 
 ## Which builds run twice
 
-Any build whose true diff is not empty, since a rebuild of a failed tree must fail as its verdict did. Main alone runs once: a rule that demands a news file in any diff would otherwise turn every control red.
+Any build whose true diff is not empty, [except a control](bugs/new-second-run-stands-in-for-a-control.md), since a rebuild of a failed tree must fail as its verdict did. Main alone runs once: a rule that demands a news file in any diff would otherwise turn every control red.
 
 The second run has a clean checkout and the whole time limit. Its `TOLLGATE_RUN` differs, or shards that share a queue of tests would find it empty, and pass.
 

@@ -355,6 +355,20 @@ def test_a_job_runs_again_only_if_it_has_read_the_made_base(gate, project, tmp_p
     gate.check_promises()
 
 
+def test_a_control_runs_once_so_that_it_ends_with_its_tests(gate, project, tmp_path):
+    """The change ahead waits for a control, which thus has a true diff."""
+    note = (
+        f"git diff --name-only $TOLLGATE_TRUE_BASE HEAD | grep -q . && echo $TOLLGATE_RUN >>{tmp_path}/runs"
+    )
+    waits = f"{CHANGED}; test ! -e b/bad || exit 1; until [ -s {tmp_path}/runs ]; do sleep 0.05; done"
+    gate.job = f"if [ $TOLLGATE_KIND = main ]; then {note}; {CHANGED}; elif [ -e a/ahead ]; then {waits}; fi"
+    api = gate.up()
+    ahead = api.approve(project.branch("ahead", {"a/ahead": ""}))
+    assert api.endings(ahead, api.approve(project.branch("bad", {"b/bad": ""}))) == ["merged", "failed"]
+    assert "-true-base" not in (tmp_path / "runs").read_text()
+    gate.check_promises()
+
+
 @pytest.mark.parametrize("ending", ["failed", "withdrawn"])
 def test_the_files_of_such_a_change_fail_no_other_that_needs_no_news(gate, project, ending):
     gate.job += f"; ! {OWN} | grep -q ^a/ || {OWN} | grep -q ^news/"

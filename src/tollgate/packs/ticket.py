@@ -35,6 +35,8 @@ class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
     every_file: bool = False
     # No leader has `stream`, which only names the packs of this tree.
     is_alone: bool = False
+    # The build only shows whether a suspect's tests pass without it, and lands nothing.
+    is_control: bool = False
 
     @property
     def bases(self) -> tuple[str, ...]:

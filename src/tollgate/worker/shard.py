@@ -174,9 +174,13 @@ class Shard:
         return replace(outcome, excerpt=redact(self.log.excerpt()))
 
     def _needs_true_base(self, runner: Runner) -> bool:
-        """A rule such as "add a news file" passes on the made base. But main alone has no diff to judge."""
-        is_main_alone = self._start.ticket.kind == "main" and self._workspace.base_is_tree
-        return runner.has_read_made_base() and not is_main_alone
+        """A rule such as "add a news file" passes on the made base. But main alone has no diff to judge.
+
+        A control's end must be the end of its tests, since a proof asks whether they outlasted a failure.
+        """
+        ticket = self._start.ticket
+        is_main_alone = ticket.kind == "main" and self._workspace.base_is_tree
+        return runner.has_read_made_base() and not (is_main_alone or ticket.is_control)
 
     async def _run_on_true_base(self, first: Assignment, passed: Passed) -> Ended:
         """It gets a clean checkout, the whole time limit, and a queue of tests of its own."""

@@ -173,4 +173,6 @@ class WorkerExecutor(Pool):
             main, at = self._require_main(), build.planned_at
             ticket = await self._publisher.ticket(main, dispatch.tree, *bases, planned_at=at)
             if build.live:
-                self.dispatch(dispatch, replace(ticket, kind=build.job_kind, every_file=every_file))
+                is_control = build.purpose in ("control", "proof_control")
+                ticket = replace(ticket, kind=build.job_kind, every_file=every_file, is_control=is_control)
+                self.dispatch(dispatch, ticket)
