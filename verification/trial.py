@@ -45,8 +45,6 @@ def _configuration(options) -> str:
     # Releases before 0.3.0 refuse this key, and so need a fixed limit.
     if not options.job_timeout:
         tables["[[jobs]]"]["hang_after_seconds"] = SHORTEST_HANG_SECONDS
-    # Releases before 0.8.0 refuse this key. Without it, a later one starts each passing job twice.
-    tables["[[jobs]]"]["sees_every_file"] = not (options.runs_all_tests or options.upgrade_from)
     if options.named_tests:
         tables["[[jobs]]"]["test_pattern"] = r"^FAILED (?P<test>\S+)"
     if options.ci:
