@@ -6,7 +6,7 @@
 
 **Cause.** Workers inherit the shell's environment, whose `.pth` file names the clone.
 
-**Fix.** The worker follows its variables, the job's command and the editable installs that those lead to. In each working copy of the repository that it finds, it mounts the job's checkout over the tracked entries. Hiding the clone was the other option. It is as safe, but the README's first steps would then end in a red main. The mounts never follow a link of the change's, which could lead to a hidden file.
+**Fix.** The worker follows its variables, the job's command and the editable installs that those lead to. In each working copy of the repository that it finds, it mounts the job's checkout over the tracked entries. Hiding the clone was the other option. It is as safe, but the README's first steps would then end in a red main. The mounts never follow a link of the change's, which could lead to a hidden file. [Links have since replaced the mounts](new-other-clones-are-swapped-too-eagerly.md).
 
 **Test.** `test_a_job_tests_its_own_tree_and_not_an_installed_clone`, and those after it.
 

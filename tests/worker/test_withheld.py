@@ -100,8 +100,9 @@ async def test_so_has_one_in_a_hidden_folder_or_behind_a_link_in_one(
 
 
 FILES = {
-    "README": "",
-    "api/src/app/__init__.py": "",
+    "README": "The shop\n",
+    "LICENSE": "Ours\n",
+    "api/src/app/__init__.py": "# The app\n",
     "api/src/app/value.py": "print('theirs')",
     "api/old.py": "",
 }
@@ -163,7 +164,7 @@ async def test_also_if_only_its_script_names_an_environment_in_the_home(tmp_path
 
 
 def test_so_does_that_of_an_ordinary_account(tmp_path, home, checkout, monkeypatch):  # noqa: F811
-    monkeypatch.setenv("PWD", str(clone := make_clone(home / "project")))
+    monkeypatch.setenv("PROJECT", str(clone := make_clone(home / "project")))
     assert passes_in_user_namespace(1000, tmp_path, f"cd {clone} && grep own api/src/app/value.py")
 
 
@@ -186,3 +187,70 @@ async def test_a_link_in_the_change_shows_nothing_hidden_through_that_clone(tmp_
     (checkout / "README").unlink()
     (checkout / "README").symlink_to(write(tmp_path / "tokens/worker"))
     assert SECRET not in await output_of(tmp_path, f"cat {clone}/README 2>&- || :")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder away")
+@pytest.mark.parametrize("owners", [(-1, 12345), (12345, 12345)], ids=["group", "owner"])
+def test_a_new_file_shows_in_a_clone_that_is_not_the_accounts(tmp_path, home, checkout, owners):  # noqa: F811
+    os.chown(clone := make_clone(home / "project"), *owners)
+    write(checkout / "NEWS", "news\n")
+    assert passes_in_user_namespace(1000, tmp_path, f"grep news {clone}/NEWS")
+
+
+async def test_a_project_with_the_same_boilerplate_is_another_project(tmp_path, home, checkout):  # noqa: F811
+    alike = dict.fromkeys(["README", "setup.py", "docs/conf.py", "docs/index.rst"], "# The library\n")
+    other = make_clone(home / "library", alike | {"money.py": "print('money')"})
+    for name in alike:
+        write(checkout / name, "# The shop\n")
+    assert await output_of(tmp_path, f"{sys.executable} {other}/money.py") == "money\n"
+
+
+@pytest.mark.parametrize("listed", ["shared", "shared/project/api/src"], ids=["around it", "in it"])
+async def test_what_is_listed_around_a_clone_or_in_it_stays(tmp_path, home, checkout, listed):  # noqa: F811
+    clone = make_clone(home / "shared/project")
+    command = f"cd {clone} && grep theirs api/src/app/value.py && touch api/src/lock"
+    await output_of(tmp_path, command, isolation=Isolation(show=(home / listed,)))
+    assert (clone / "api/src/lock").exists()
+
+
+async def test_a_clone_stays_if_only_its_tools_are_named(tmp_path, home, checkout, monkeypatch):  # noqa: F811
+    make_venv((clone := make_clone(home / "project")) / ".venv")
+    put_on_path(monkeypatch, clone / ".venv/bin")
+    for name in ("PWD", "OLDPWD"):
+        monkeypatch.setenv(name, str(clone))
+    write(checkout / "test.sh", "cat ~/project/api/src/app/value.py")
+    assert await output_of(tmp_path, "sh test.sh") == "print('theirs')"
+
+
+@pytest.mark.parametrize("tool", ["api/.venv/bin/lint", "api/src/tools/bin/lint"])
+async def test_an_untracked_tool_deep_in_a_clone_stays(tmp_path, home, checkout, monkeypatch, tool):  # noqa: F811
+    clone = make_clone(home / "project")
+    write(clone / tool, "#!/bin/sh\n").chmod(0o755)
+    (home / "bin").mkdir(exist_ok=True)
+    if ".venv" not in tool:
+        (home / "bin/lint").symlink_to(clone / tool)
+    put_on_path(monkeypatch, home / "bin")
+    await output_of(tmp_path, f"cd {clone} && ./{tool} && grep own api/src/app/value.py")
+
+
+@EITHER_SEAL
+async def test_a_clone_follows_a_folder_that_the_job_makes_anew(tmp_path, home, checkout, sealed):  # noqa: F811
+    clone = make_clone(home / "project")
+    command = f"rm -r api; mkdir api; touch api/made; cd {clone}; test -e api/made"
+    await output_of(tmp_path, command, sealed=sealed)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+async def test_so_does_one_that_is_mounted_read_only(tmp_path, home, checkout):  # noqa: F811
+    clone = make_clone(home / "project")
+    subprocess.run(["mount", "--bind", "-o", "ro", clone, clone], check=True)
+    try:
+        await output_of(tmp_path, f"grep own {clone}/api/src/app/value.py")
+    finally:
+        subprocess.run(["umount", "-l", clone], check=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/reference/known-issues.md")
+async def test_a_clone_does_not_keep_a_build_of_its_own(tmp_path, home, checkout):  # noqa: F811
+    write((clone := make_clone(home / "project")) / "dist/index.js", "theirs")
+    await output_of(tmp_path, f"mkdir dist; echo own >dist/index.js; cd {clone}; grep own dist/index.js")

@@ -72,7 +72,8 @@ class Mounts:
         self._guarded: set[str] = set()
         self._exempt: set[str] = set()
         self._emptied: set[str] = set()
-        self._stand_ins: dict[str, Path | None] = {}
+        self._stand_ins: dict[str, Path] = {}
+        self._redirected: dict[str, Path] = {}
         self._sockets: set[str] = set()
         self._in_reach: set[str] = set()
         self._cut_off: set[str] = set()
@@ -108,10 +109,14 @@ class Mounts:
         """Makes `FRESH` those that are not hidden, and have no rule of their own."""
         self._emptied.update(self._existing(folders))
 
-    def swap(self, stand_ins: Mapping[Path, Path | None]) -> None:
-        """Shows its stand-in at each real path, or nothing, unless the job may use the machine's own."""
+    def swap(self, stand_ins: Mapping[Path, Path]) -> None:
+        """Shows its stand-in at each real path, unless the job may use the machine's own."""
         list(self._existing(stand_ins))
         self._stand_ins |= {str(path): stand_in for path, stand_in in stand_ins.items()}
+
+    def redirect(self, targets: Mapping[Path, Path]) -> None:
+        """Shows a link to its target at each real path, unless the job shares the folder or can't see it."""
+        self._redirected |= {str(path): target for path, target in targets.items()}
 
     def connect(self, sockets: Iterable[Path]) -> None:
         """Keeps those that are not hidden in reach. A socket refuses whoever comes through a copy."""
@@ -279,6 +284,7 @@ class Mounts:
         access |= dict.fromkeys(reached, Access.HIDDEN)
         self._in_reach = {path for path in sockets if self._access_to(path) in (Access.WRITE, Access.READ)}
         self._settle_stand_ins()
+        self._settle_redirections()
         self._drop_what_hides_nothing()
         self._settle_silent_mounts()
 
@@ -314,15 +320,31 @@ class Mounts:
                     self._texts[other] = self._texts[path]
 
     def _settle_stand_ins(self) -> None:
-        swapped = {
-            path: Access.SWAPPED if stand_in else Access.SCRATCH
-            for path, stand_in in self._stand_ins.items()
+        self._access |= {
+            path: Access.SWAPPED
+            for path in self._stand_ins
             if self._access_to(path) not in (Access.WRITE, Access.READ)
-            if self._access_around(path) != Access.HIDDEN and (stand_in or os.path.lexists(path))
+            if self._access_around(path) != Access.HIDDEN
         }
-        for path in [path for path in self._access if not swapped.keys().isdisjoint(_parents(path))]:
+
+    def _settle_redirections(self) -> None:
+        """The links go in a folder of the job's own, since the real one may refuse the account."""
+        for folder in sorted({path.rpartition("/")[0] for path in self._redirected}):
+            if (access := self._access_to(folder)) in (Access.COPY, Access.FOREIGN, Access.READ):
+                self._freeze(folder, access)
+        links = {
+            path: str(target)
+            for path, target in self._redirected.items()
+            if self._access_around(path) in (Access.SCRATCH, *ON_OWN_DISK)
+        }
+
+        def is_left(path: str) -> bool:
+            return not links or links.keys().isdisjoint((path, *_parents(path)))
+
+        for path in [path for path in self._access if not is_left(path)]:
             del self._access[path]
-        self._access |= swapped
+        self._fixed_links = {*filter(is_left, self._fixed_links)}
+        self._links = {link: target for link, target in self._links.items() if is_left(link)} | links
 
     def _settle_own_root(self) -> None:
         access = self._access

@@ -68,7 +68,12 @@ from tollgate.worker.sandbox.own_folders import (
 )
 from tollgate.worker.sandbox.planning import unless_stuck
 from tollgate.worker.sandbox.programs import account_programs, links_to, own_programs, unshare_own_files
-from tollgate.worker.sandbox.working_copies import paths_named_by, redirect_working_copies
+from tollgate.worker.sandbox.working_copies import (
+    OwnTree,
+    paths_named_by,
+    paths_reached,
+    redirect_working_copies,
+)
 from tollgate.worker.secrets.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
 from tollgate.worker.secrets.files import is_within
 from tollgate.worker.secrets.registry_logins import settings_without_logins
@@ -281,7 +286,7 @@ class Sandbox:
             return sockets, mounts_for({*sockets}), self._usable_engines(sockets)
 
         def plan() -> tuple[list[Path], list[Step]]:
-            copies = self._redirect(mounts, checkout, shared, command)
+            copies = self._redirect(mounts, checkout, seen_at, shared, command)
             return copies, mounts.steps() if has_own_root else self._steps_in_slot(mounts, slot)
 
         held = contextlib.ExitStack()
@@ -290,8 +295,8 @@ class Sandbox:
             sockets, mounts, engines = await unless_stuck(survey)
             decoys = held.enter_context(contextlib.closing(Decoys(scratch, engines)))
             mounts.swap(decoys.files)
-            working_copies, steps = await unless_stuck(plan)
             seen_at = JOB_FOLDER / slot.checkout.name if has_own_root else slot.checkout
+            working_copies, steps = await unless_stuck(plan)
             steps += [("show_own_network", "/sys", "")] if has_own_root and has_own_network else []
             launcher = bubblewrap_command(seen_at, own_network=has_own_network, own_ipc=has_own_root)
             yield Launch(
@@ -317,10 +322,15 @@ class Sandbox:
         wanted = (path for path in found if not (self.user or is_within(path, self._isolation.hide)))
         return {path for path in wanted if path.is_socket() and os.access(path, os.W_OK)}
 
-    def _redirect(self, mounts: Mounts, checkout: Path, shared: Iterable[Path], command: str) -> list[Path]:
+    def _redirect(
+        self, mounts: Mounts, checkout: Path, seen_at: Path, shared: Iterable[Path], command: str
+    ) -> list[Path]:
         home, origin = home_of(self.user), None if self._tenant.id else self._origin
         named = paths_named_by(command, self.environment(), home) | {*shared}
-        return redirect_working_copies(mounts, checkout.resolve(), origin, named, self._isolation.shown, home)
+        tools = self._programs.linked if self._programs else set()
+        listed = {path.resolve() for path in self._isolation.shown}
+        own = OwnTree(checkout.resolve(), seen_at, origin)
+        return redirect_working_copies(mounts, own, paths_reached(named, home), listed, tools)
 
     def _steps_in_slot(self, mounts: Mounts, slot: Slot) -> list[Step]:
         """A root job may switch accounts, so the slot is open inside it. See journal/other-accounts.md."""

@@ -6,6 +6,7 @@ environment, stay as they are.
 """
 
 import contextlib
+import filecmp
 import fnmatch
 import functools
 import itertools
@@ -32,37 +33,59 @@ _QUOTED_OR_WHOLE_LINE = re.compile(r"""(?m)(?<=['"])/[^'"\n]+|^/.+""")
 SAMPLE_SIZE = 40
 
 
+class OwnTree(NamedTuple):
+    checkout: Path
+    # The job finds its checkout there.
+    seen_at: Path
+    # The repository's address, if the worker knows it.
+    origin: str | None
+
+
 class _Identity(NamedTuple):
     remotes: list[str]
-    # These are some of its files. Those at the top are left out if possible, since most projects have them.
+    # These are some of its files.
     sample: list[str]
 
 
 def redirect_working_copies(
-    mounts: Mounts, checkout: Path, origin: str | None, named: set[Path], listed: Iterable[Path], home: Path
+    mounts: Mounts, own: OwnTree, reached: set[Path], listed: set[Path], tools: set[Path]
 ) -> list[Path]:
-    """Returns the copies that the `named` paths lead to. `origin` is the repository's address, if known."""
+    """Returns the copies whose tracked files are `reached`. The `listed` and untracked `tools` stay."""
+    folders = {folder for path in reached for folder in (path, *path.parents[:-1])}
+    copies = [
+        top
+        for top in sorted(folders - {own.checkout})
+        if os.path.exists(top / ".git") and not any(map(top.is_relative_to, listed))  # noqa: PTH110
+        if any(top in (path, *path.parents) and _is_source(top, path, own) for path in reached)
+        if _is_of_repository(top, own)
+    ]
+    for top in copies:
+        needed = (*reached, *tools, *map(Path, _matching(str(top), "*/.venv")))
+        inner = (path for path in needed if top in path.parents and os.path.exists(path))  # noqa: PTH110
+        kept = listed | {path for path in inner if not _is_tracked(top, path)}
+        mounts.guard([top])
+        mounts.redirect({top / name: own.seen_at / name for name in _replaced(top, Path(), own, kept)})
+    return copies
+
+
+def paths_named_by(command: str, environment: Mapping[str, str], home: Path) -> set[Path]:
+    # Where the worker was started is nothing to a job, unless its script uses the environment there.
+    environment = {**environment, "PWD": environment.get("PWD", "") + "/.venv", "OLDPWD": ""}
+    words = [word for value in environment.values() for word in value.split(os.pathsep)]
+    words += [re.sub(r"^[^/]+", lambda _: str(home), word) for word in _PATH.findall(command)]
+    return {Path(word) for word in words if word.startswith("/")}
+
+
+def paths_reached(named: set[Path], home: Path) -> set[Path]:
+    """The real paths of the `named`, and of what is installed there or in the home's usual environments."""
     prefixes = {str(parent) for path in named for parent in (path, path.parent, path.parent.parent)}
     usual = {path for each in _ENVIRONMENTS for path in _matching(str(home), each)}
     # Nothing has named these, so a file server that is down must not hold the job up.
     prefixes.update(itertools.filterfalse(os.path.islink, usual - mount_points().keys()))
     found = {*answering((*named, *_installed_from(prefixes)))}
     # The last step may be a link that leads out again, as a virtual environment's Python is.
-    leads = {Path(os.path.realpath(each)) for path in found for each in (path, path.parent)}
-    folders = {folder for path in leads for folder in (path, *path.parents[:-1])}
-    tops = sorted(top for top in folders if os.path.exists(top / ".git"))  # noqa: PTH110
-    left = {checkout, *(path.resolve() for path in listed)}
-    copies = [top for top in tops if top not in left and _is_of_repository(top, checkout, origin)]
-    for top in copies:
-        mounts.guard([top])
-        mounts.swap(dict(_stand_ins(top, top, checkout, leads | left)))
-    return copies
-
-
-def paths_named_by(command: str, environment: Mapping[str, str], home: Path) -> set[Path]:
-    words = [word for value in environment.values() for word in value.split(os.pathsep)]
-    words += [re.sub(r"^[^/]+", lambda _: str(home), word) for word in _PATH.findall(command)]
-    return {Path(word) for word in words if word.startswith("/")}
+    links = {Path(os.path.realpath(path.parent), path.name) for path in found if os.path.islink(path)}  # noqa: PTH114
+    return links | {Path(os.path.realpath(path)) for path in found}
 
 
 def _installed_from(prefixes: Iterable[str]) -> Iterator[Path]:
@@ -96,35 +119,42 @@ def _names_like(folder: str, pattern: str) -> list[str]:
     return []
 
 
-def _is_of_repository(top: Path, checkout: Path, origin: str | None) -> bool:
-    """Most workers are not told the origin's address, and a clone may have a fork's."""
+def _is_of_repository(top: Path, own: OwnTree) -> bool:
+    """Most workers are not told the origin's address, and a clone may have a fork's.
+
+    Projects share many names of files, so only having all of them tells, or most of their contents.
+    """
     remotes, sample = _identity(top, _stamp(top))
-    return origin in remotes or 2 * sum(os.path.lexists(f"{checkout}/{path}") for path in sample) > len(
-        sample
-    )
+    if own.origin in remotes or (sample and all(os.path.lexists(own.checkout / path) for path in sample)):
+        return True
+    same, *_ = filecmp.cmpfiles(top, own.checkout, sample, shallow=False)
+    return 2 * sum((top / path).stat().st_size > 0 for path in same) > len(sample)
 
 
-def _stand_ins(
-    top: Path, folder: Path, own: Path | None, kept: set[Path]
-) -> Iterator[tuple[Path, Path | None]]:
-    """Pairs the entries of `folder` with those of `own`, which is the same folder in the checkout."""
-    tracked = _tracked_in(top, folder, _stamp(top))
-    # A link is the change's own, and could lead to anything that is hidden.
-    owns = {each.name: each for each in own.iterdir() if not each.is_symlink()} if own else {}
-    for name in {*tracked, *owns} - {".git"}:
-        entry, stand_in = folder / name, owns.get(name)
-        if entry.is_symlink() or (name not in tracked and entry.exists()):
+def _replaced(top: Path, folder: Path, own: OwnTree, kept: set[Path]) -> Iterator[Path]:
+    """The entries of `folder` that are to lead to the checkout. Those and `folder` are relative to `top`."""
+    tracked = _tracked_in(top, top / folder, _stamp(top))
+    for name in {*tracked, *_names_in(own.checkout / folder)} - {".git"}:
+        entry = top / folder / name
+        if entry in kept or (name not in tracked and os.path.lexists(entry)):
             continue
-        if entry.exists() and stand_in and entry.is_dir() != stand_in.is_dir():
-            stand_in = None
-        if entry.is_dir() and any(entry in path.parents and _is_untracked(top, path) for path in kept):
-            yield from _stand_ins(top, entry, stand_in, kept)
+        if any(entry in path.parents for path in kept):
+            yield from _replaced(top, folder / name, own, kept)
         else:
-            yield entry, stand_in
+            yield folder / name
 
 
-def _is_untracked(top: Path, path: Path) -> bool:
-    return os.path.exists(path) and path.name not in _tracked_in(top, path.parent, _stamp(top))  # noqa: PTH110
+def _names_in(folder: Path) -> list[str]:
+    """A link is the change's own, and could lead to anything that is hidden."""
+    return os.listdir(folder) if os.path.realpath(folder) == str(folder) and os.path.isdir(folder) else []  # noqa: PTH112, PTH208
+
+
+def _is_source(top: Path, path: Path, own: OwnTree) -> bool:
+    return _is_tracked(top, path) or os.path.lexists(own.checkout / path.relative_to(top))
+
+
+def _is_tracked(top: Path, path: Path) -> bool:
+    return path == top or path.name in _tracked_in(top, path.parent, _stamp(top))
 
 
 def _stamp(top: Path) -> int:
@@ -136,10 +166,7 @@ def _stamp(top: Path) -> int:
 def _identity(top: Path, _stamp: int) -> _Identity:
     remotes = _git(top, "config", "-z", "--get-regexp", r"^remote\..*\.url$")
     files = _git(top, "ls-tree", "-z", "-r", "--name-only", "HEAD")
-    telling = [path for path in files if "/" in path and not path.startswith(".")] or files
-    return _Identity(
-        [each.partition("\n")[2] for each in remotes], telling[:: len(telling) // SAMPLE_SIZE + 1]
-    )
+    return _Identity([each.partition("\n")[2] for each in remotes], files[:: len(files) // SAMPLE_SIZE + 1])
 
 
 @functools.lru_cache(1000)
