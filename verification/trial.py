@@ -45,6 +45,9 @@ def _configuration(options) -> str:
     # Releases before 0.3.0 refuse this key, and so need a fixed limit.
     if not options.job_timeout:
         tables["[[jobs]]"]["hang_after_seconds"] = SHORTEST_HANG_SECONDS
+    # Second runs can keep this trial's proofs from ending in time. Releases before 0.8.0 refuse the key.
+    if options.selective and not (options.runs_all_tests or options.upgrade_from):
+        tables["[[jobs]]"]["sees_every_file"] = True
     if options.named_tests:
         tables["[[jobs]]"]["test_pattern"] = r"^FAILED (?P<test>\S+)"
     if options.ci:

@@ -73,6 +73,7 @@ Most of these bugs were in the account of tests that a change owed, which [three
 - [new-true-base-hides-outage](new-true-base-hides-outage.md): With the manual's recipe for `pre-commit`, one outage failed every good change (0.6.0)
 - [new-widened-build-never-starts](new-widened-build-never-starts.md): A widened build never started on a slow git host (0.6.0)
 - [291-news-rule-always-passes](291-news-rule-always-passes.md): A rule such as "add a news file" always passed
+- [new-second-run-stands-in-for-a-control](new-second-run-stands-in-for-a-control.md): A control's second run stood in for its tests (0.8.0)
 
 ## Verdicts and proofs
 
@@ -652,6 +653,7 @@ The tracer and the watches of ports and homes have since given way to [sealed jo
 - [286-cache-behind-two-links](286-cache-behind-two-links.md): A job could not write a cache that lay behind two links
 - [287-hidden-engine-skips-tests](287-hidden-engine-skips-tests.md): Docker was hidden without a word, so its tests were skipped and a break landed
 - [288-job-tests-the-operators-clone](288-job-tests-the-operators-clone.md): With an editable install, jobs tested the operator's clone
+- [new-other-clones-are-swapped-too-eagerly](new-other-clones-are-swapped-too-eagerly.md): The fix for editable installs broke jobs that had none (0.8.0)
 - [290-venv-in-tmp](290-venv-in-tmp.md): A virtual environment in `/tmp` silently became its base Python
 - [289-only-the-last-line-counts](289-only-the-last-line-counts.md): In a job of several lines, only the last could fail it
 - [293-quarantine-excuses-too-much](293-quarantine-excuses-too-much.md): A quarantine excused a broken teardown, or switched off other tests

@@ -13,3 +13,5 @@ The other option was to report only the first run's length. It leaves the proof'
 **Test.** `test_a_control_runs_once_so_that_it_ends_with_its_tests`.
 
 **Cost.** None. Such a control is spared a checkout and a run.
+
+**The live trials.** All five had been given `sees_every_file`, after one overran. With this fix they ran twice without it, on a machine that was badly overloaded. Four passed both times, and have their own configuration back. The one whose job selects by its diff ended in time once, after 197 s. In the other run three verdicts were still pending at its limit of 200 s, and none was wrong. That trial keeps the declaration, so no fault test runs a selective job that declares no kind. The overrun depends on the machine's load, so no strict expected failure shows it.
