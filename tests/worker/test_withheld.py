@@ -240,14 +240,17 @@ async def test_a_clone_follows_a_folder_that_the_job_makes_anew(tmp_path, home, 
     await output_of(tmp_path, command, sealed=sealed)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
-async def test_so_does_one_that_is_mounted_read_only(tmp_path, home, checkout):  # noqa: F811
+@pytest.fixture
+def read_only_clone(home):  # noqa: F811
     clone = make_clone(home / "project")
     subprocess.run(["mount", "--bind", "-o", "ro", clone, clone], check=True)
-    try:
-        await output_of(tmp_path, f"grep own {clone}/api/src/app/value.py")
-    finally:
-        subprocess.run(["umount", "-l", clone], check=True)
+    yield clone
+    subprocess.run(["umount", "--lazy", clone], check=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+async def test_a_read_only_clone_leads_to_the_checkout_too(tmp_path, checkout, read_only_clone):
+    await output_of(tmp_path, f"grep own {read_only_clone}/api/src/app/value.py")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/reference/known-issues.md")
