@@ -52,8 +52,15 @@ async def test_nor_a_queue_of_messages(tmp_path):
 async def test_a_job_finds_its_temporary_folders_empty_and_can_rename_between_them_and_its_checkout(
     tmp_path,
 ):
-    with tempfile.NamedTemporaryFile(dir="/var/tmp"), tempfile.NamedTemporaryFile(dir="/dev/shm"):
-        command = "find /var/tmp /dev/shm -mindepth 1; touch a; ln a /tmp/a; ln a /var/tmp/a; ln a $TMPDIR/b"
+    """Only the sockets that listen there show, with their folders, and other tests make those at any time."""
+    with (
+        tempfile.NamedTemporaryFile(dir="/var/tmp"),
+        tempfile.NamedTemporaryFile(dir="/dev/shm"),
+        tempfile.TemporaryDirectory(dir="/var/tmp") as on_disk,
+        tempfile.TemporaryDirectory(dir="/dev/shm") as in_memory,
+    ):
+        command = f"find /var/tmp /dev/shm -type f -o -path {on_disk} -o -path {in_memory}"
+        command += "; touch a; ln a /tmp/a; ln a /var/tmp/a; ln a $TMPDIR/b"
         assert await output_of(tmp_path, f"set -e; {command}; stat -c %a /tmp /var/tmp") == "1777\n1777\n"
 
 
