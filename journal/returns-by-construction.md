@@ -34,7 +34,7 @@ A change that is out at the upgrade does not return. Format 7 has no record of w
 
 An approval by commit id has no name, and an amendment shares no commit with what it replaces. The options were to let all such changes return, as before, to let none return once their author has approved anything else, or to compare files. The first lands old versions. The second would end nearly every return for a busy author or a bot.
 
-Files are compared only if one of the two has no name. Two branches of one author often share a changelog or a lock file, and their names already say that they differ. A child's paths include its parent's, so those are left out, or any two children of one parent would replace each other.
+Files are compared only if one of the two has no name. Two branches of one author often share a changelog or a lock file, and their names already say that they differ. A child's paths include its parent's, so only its own count, or any two children of one parent would replace each other. I first subtracted the parent's paths, which [hid an amendment](bugs/new-amended-child-returns.md), and [guessed from the commits](bugs/new-parent-or-new-version.md) what a parent is. Both are now facts of the approval.
 
 A queued change that is replaced can't return, so it gets its full proof first, and the whole queue waits for that. My first rule took any shared file. One simulated day showed almost no cost (`field`, seed 3: a p99 of 102.2 minutes against 101.7), and I landed it. On days with outages it cost far more. These are single runs of `tollgate sim real-sick --seed 81101`, where all 2,387 approvals are by commit id:
 
@@ -64,7 +64,7 @@ On 0.7.0, 10 of its first 24 seeds fail. They show bugs 258, 259, 262, 264 and 2
 
 ## Left open
 
-- A change that is replaced after its appeal has closed is not marked, so a retry of its parent still takes it along, unless it has a pull request.
+- A change that is amended by commit id after its appeal has closed is not marked, so a retry of its parent [still takes it along](bugs/new-retry-lands-a-replaced-change.md).
 - If a parent's commit reaches main by a push from outside, its children do not return.
 - A confirmed verdict loses its rounds beyond 10,000 appeals, or after three days with no spare workers. Nothing was tried.
 - A late copy of a pause with no key and no date begins again. [Nothing tells it](undated-requests.md) from a new emergency stop.

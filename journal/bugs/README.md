@@ -406,6 +406,12 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 - [new-void-request-lifts-cancel](new-void-request-lifts-cancel.md): A request that never counted lifted a `/cancel` (0.6.0)
 - [new-writer-lifts-cancel](new-writer-lifts-cancel.md): A writer who may not merge lifted a `/cancel` (0.6.0)
 - [new-renewed-requests](new-renewed-requests.md): Six more ways in which a return after a check went wrong (0.8.0)
+- [new-parent-or-new-version](new-parent-or-new-version.md): A dropped commit returned, and a parent replaced its own child (0.8.0)
+- [new-amended-child-returns](new-amended-child-returns.md): The old version of a child returned, if its parent edits the same file (0.8.0)
+- [new-one-authors-queue](new-one-authors-queue.md): One author's approvals by commit id stalled the leader (0.8.0)
+- [new-retry-lands-a-replaced-change](new-retry-lands-a-replaced-change.md): A retry took along a change that had been replaced (0.8.0)
+- [new-two-pending-layers](new-two-pending-layers.md): A layer that left for its own check forgot its parent (0.8.0)
+- [new-withdrawal-misses-a-failed-holder](new-withdrawal-misses-a-failed-holder.md): A withdrawal succeeded while its commit was about to return inside another change (0.8.0)
 - [new-cancel-while-held](new-cancel-while-held.md): A `/cancel` was ignored while a token's approval waited for a place in its class (0.8.0)
 - [new-admins-key-names-a-pull-request](new-admins-key-names-a-pull-request.md): An admin's key was read as a pull request's number (0.8.0)
 - [new-refusal-holds-up-a-try](new-refusal-holds-up-a-try.md): On GitHub, a reader's `/try` kept a maintainer's from starting (0.7.0)

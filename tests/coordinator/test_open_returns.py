@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tests.coordinator.forge_rig import ADMIN, Team
 from tests.coordinator.rig import until
+from tests.coordinator.test_returns import fail_for_good, version
 from tollgate.core import gate
 
 pytestmark = [
@@ -45,3 +46,12 @@ async def test_a_late_copy_of_a_pause_with_no_key_or_date_begins_no_second_one(s
     await site.ask(lambda service: service.resume(ADMIN))
     await site.ask(lambda service: service.pause("a freeze", undated))
     assert not site.current.leader.engine.state.pauses
+
+
+async def test_a_retry_leaves_out_a_child_that_was_amended_by_id_after_it_failed(site, monkeypatch):
+    team = await Team(site, monkeypatch).start()
+    parent = await team.approve(version(team, "parent"))
+    await fail_for_good(team, parent, await team.approve(version(team, "old", "both", on=parent.commit)))
+    await team.decide(await team.approve(version(team, "both")))
+    await team.retry(parent)
+    assert "old" not in await team.settle()

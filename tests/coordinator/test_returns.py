@@ -320,3 +320,99 @@ async def test_the_forges_late_call_off_does_not_refuse_a_new_request(team):
         await team.site.ask(lambda service: service.withdraw(failed.id, "it was closed, and reopened"))
     await again
     assert await team.settle() == {"A"}
+
+
+@pytest.mark.parametrize("ref", [None, "main", "feature"])
+async def test_a_commit_that_its_author_has_dropped_does_not_return(team, ref):
+    wanted = version(team, "wanted")
+    await team.fail_early(await team.approve(version(team, "dropped", on=wanted), ref=ref))
+    await team.approve(wanted, ref=ref)
+    assert await team.settle() == {"wanted"}
+
+
+async def fallen(team, parent, commit, **fields):
+    """Approves a child, and returns it once it has failed for its parent's pending verdict."""
+    child = await team.approve(commit, **fields)
+    await team.fail_early(parent)
+    return await team.decide(child)
+
+
+@pytest.mark.parametrize("ref", ["main", "feature"])
+async def test_nor_if_it_was_a_change_of_its_own_on_that_branch(team, ref):
+    parent = await team.approve(version(team, "wanted"), ref=ref)
+    await fallen(team, parent, version(team, "dropped", on=parent.commit), ref=ref)
+    await team.approve(parent.commit, ref=ref)
+    assert await team.settle() == {"wanted"}
+
+
+def edit(team, on, first, last, *others):
+    """It sets the first and last lines of one file, and adds some others."""
+    files = {"src/lib.txt": first + "\n" * 20 + last + "\n"} | {
+        f"src/{each}.txt": "text\n" for each in others
+    }
+    return team.host.commit(on, files, author="Ada")
+
+
+@pytest.mark.parametrize("how", ["approved", "retried alone"])
+@pytest.mark.parametrize("is_on_top", [False, True])
+async def test_a_parent_that_is_back_is_no_new_version_of_its_child(team, how, is_on_top):
+    base = (await team.decide(await team.approve(edit(team, team.host.first, "a", "z")))).commit
+    parent = await team.approve(edit(team, base, "A", "z"), ref="feature")
+    commit = edit(team, parent.commit, "A", "Z") if is_on_top else edit(team, base, "a", "Z")
+    await fallen(team, parent, commit, after=parent.id)
+    await (
+        team.approve(parent.commit, ref="feature") if how == "approved" else team.retry(parent, alone=True)
+    )
+    await team.settle()
+    assert team.host.git("show", "main:src/lib.txt").split() == ["A", "Z"]
+
+
+@pytest.mark.parametrize("is_same_file", [False, True])
+async def test_an_amended_child_is_known_by_the_files_that_it_edits_itself(team, is_same_file):
+    base = (await team.decide(await team.approve(edit(team, team.host.first, "a", "z")))).commit
+    parent = await team.approve(edit(team, base, "A", "z"))
+    await fallen(team, parent, edit(team, parent.commit, "A", "Z" if is_same_file else "z", "old"))
+    await team.approve(edit(team, parent.commit, "A", "Z"))
+    assert ("old" in await team.settle()) != is_same_file
+
+
+async def fail_for_good(team, parent, child):
+    """The parent's verdict is confirmed, so neither can return."""
+    team.wants_early_verdicts = False
+    team.struck.add(parent.id)
+    team.site.configure("queue", confirm_first=True)
+    await team.start()
+    assert (await team.decide(parent, child)).confirmation == "confirmed"
+
+
+@pytest.mark.parametrize("has_merged", [False, True])
+async def test_a_retry_leaves_out_a_child_whose_branch_was_rewritten_after_it_failed(team, has_merged):
+    parent = await team.approve(version(team, "parent"), ref="base")
+    await fail_for_good(
+        team, parent, await team.approve(version(team, "old", on=parent.commit), ref="feature")
+    )
+    new = await team.approve(version(team, "new"), ref="origin/feature")
+    if has_merged:
+        await team.decide(new)
+    retried = await team.retry(parent)
+    assert await team.settle() == {"parent", "new"} and f"as change {new.id}" in retried.skipped[0]
+
+
+@pytest.mark.parametrize("is_appeal_open", [False, True])
+async def test_nor_does_it_bring_a_replaced_parent_along(team, is_appeal_open):
+    parent = await team.approve(version(team, "old"), ref="feature")
+    child = await team.approve(version(team, "child"), ref="child", after=parent.id)
+    await fail_for_good(team, parent, child)
+    if not is_appeal_open:
+        team.site.let_appeals_lapse()
+    await team.decide(await team.approve(version(team, "new"), ref="feature"))
+    with pytest.raises(Conflict, match=f"depends on change {parent.id}.*name that one too"):
+        await team.retry(child)
+    assert await team.settle() == {"new"}
+
+
+async def test_a_withdrawal_says_that_its_commit_may_return_inside_another_change(team):
+    await team.withdraw(old := await team.approve(team.host.change("A")))
+    holder = await team.fail_early(await team.approve(team.host.change("B", old.commit)))
+    with pytest.raises(Conflict, match=f"change {holder.id}"):
+        await team.withdraw(old)

@@ -229,3 +229,37 @@ async def test_it_waits_for_a_place_in_its_class(site, monkeypatch):
     await until(lambda: site.current.leader.places.refusals["agents"])
     assert not team.state.change_of(pull.head)
     assert await team.settle() == {"A", "B"}
+
+
+async def both_layers_out(team):
+    """Each has left for a check of its own."""
+    bottom = await queued(team)
+    top = await team.propose(team.host.change("top", bottom.head))
+    for pull in top, bottom:
+        pull.require(pending=LINT)
+        id = team.state.change_of(pull.head).id
+        await team.site.ask(lambda service, id=id: service.withdraw(id, LINT, for_check=True))
+    return bottom, top
+
+
+async def test_two_layers_that_left_for_their_own_checks_both_return(team):
+    bottom, top = await both_layers_out(team)
+    (left,), returns = team.changes_of(top.head), team.site.current.leader._returns
+    top.require()
+    await team.has_read(top)
+    tried = returns._put_off.get(left.id)
+    await until(lambda: left.no_return or returns._put_off.get(left.id) != tried)
+    bottom.require()
+    assert await team.settle() == {"A", "top"}
+
+
+async def test_but_not_the_top_once_the_bottom_was_cancelled(team):
+    bottom, top = await both_layers_out(team)
+    bottom.say("/cancel")
+    await until(lambda: team.changes_of(bottom.head)[0].is_taken_back)
+    bottom.require()
+    team.forge.skip(seconds=5)
+    bottom.say("/merge")
+    await until(lambda: team.state.change_of(bottom.head))
+    top.require()
+    assert await team.settle() == {"A"}

@@ -30,9 +30,9 @@ LISTED = {
         ("a newer approval bars a return", "earlier.no_return = why", "pass"),
         ("so does a withdrawal of a commit inside", "if not other.no_return:", "if False:"),
     ],
-    ("core/appeals/work.py", STORIES): [("so does a fix-up on top", "yield from approval.covers", "pass")],
+    ("core/appeals/work.py", STORIES): [("so does a fix-up on top", "yield from newer.covers", "pass")],
     ("core/appeals/work.py", RETURNS): [
-        ("so does an amendment", "elif _may_amend(newer, earlier, changes):", "elif False:"),
+        ("so does an amendment", "elif _may_amend(newer, earlier) and", "elif False and"),
         ("a top that only waits replaces nothing", " or earlier.id in awaited()", ""),
     ],
     ("forge/terms.py", CHECKS): [
@@ -85,8 +85,8 @@ LISTED = {
         ),
     ],
     ("ci/preparer.py", CI): [("a purged commit is not pushed", "if build.is_spare:", "if False:")],
-    ("core/appeals/returns.py", "tests/coordinator/test_held_orders.py"): [
-        ("a withdrawal passes on", "change.retried_as or 0", "0"),
+    ("coordinator/service/commands.py", CHECKS): [
+        ("a withdrawal passes on", "await read(change.id)).retried_as:", "await read(change.id)) is None:"),
     ],
     ("forge/entry.py", FORGES): [
         ("a return needs the same head", "self._terms.departure(judged.pull, ended) or ", ""),

@@ -183,6 +183,8 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     covers: tuple[str, ...] = ()
     # These are the changed paths, or a sample of them across directories if there are many.
     paths: tuple[str, ...] = ()
+    # If it is on top of a parent, these are the paths in which it differs from that.
+    own_paths: tuple[str, ...] = ()
     # These changes must land first, and have not. One that has failed stays here for good.
     needs: tuple[int, ...] = ()
     # The approver is named by a token's name, or by a login on the forge.

@@ -250,8 +250,9 @@ def has_idle_waiver(state: State, change: Change) -> bool:
 def later_bringer(state: State, ended: Change) -> Change | None:
     """Another change that may still land the commit of one that can't."""
     queued = not_doomed(state, map(state.changes.__getitem__, state.holders.get(ended.commit, ())))
-    others = map(state.changes.__getitem__, sorted(state.indexes.ended.get(ended.commit, ())))
-    return next(chain(queued, filter(state.may_return, others)), None)
+    appealed = map(state.changes.__getitem__, state.indexes.appealed_holders.get(ended.commit, ()))
+    returning = (each for each in appealed if state.may_return(each) and ended.id not in each.needs)
+    return next(chain(queued, returning), None)
 
 
 def is_doomed(state: State, change: Change) -> bool:

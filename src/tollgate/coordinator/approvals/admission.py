@@ -31,6 +31,7 @@ from tollgate.forge.interface import VettedApproval
 from tollgate.git.mirror.fetcher import SECONDS_A_COMMIT, Problems
 from tollgate.git.mirror.inspection import CommitSpan, Inspected
 from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.mirror.surveyor import Survey
 from tollgate.git.origin.push import PushRefused
 from tollgate.git.origin.replicas import fetch_just_pushed
 from tollgate.runtime.tasks import Background, both, race
@@ -473,6 +474,20 @@ class Admission:
             for each in approvals
         ]
 
+    async def _with_own_paths(self, approvals: list[Approval]) -> list[Approval]:
+        """Each is compared with the nearest parent that it contains."""
+        batch, bases = {each.id: each for each in approvals}, {}
+        for each in approvals:
+            parents = (
+                batch.get(id) or self._state.changes.get(id) for id in sorted(each.needs, reverse=True)
+            )
+            beneath = (parent.commit for parent in parents if parent and parent.commit in each.covers[1:])
+            if base := next(beneath, None):
+                bases[each.commit] = base
+        surveys = await self._mirror.surveyor.quickly(bases)
+        paths = {commit: found.paths for commit, found in surveys.items() if isinstance(found, Survey)}
+        return [msgspec.structs.replace(each, own_paths=paths.get(each.commit) or ()) for each in approvals]
+
     async def _pin_and_record(
         self, accepted: list[tuple[Applicant, Approval]], repeats: list[Applicant], queued: list[Change]
     ) -> None:
@@ -483,6 +498,7 @@ class Admission:
         ]
         # Before anything is awaited, or the withdrawal of a parent could be missed.
         approvals = self._with_needs([approval for _, approval in accepted])
+        approvals = await self._with_own_paths(approvals)
         inherited = await self._archive.passes_owed([each.commit for each in approvals])
         returned = await self._archive.by_keys([return_key(each) for each in approvals])
         approvals = [

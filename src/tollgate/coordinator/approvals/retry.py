@@ -48,12 +48,6 @@ def still_approved(change: Change, merged_in: Mapping[str, int], lost: Lost) -> 
     return frozenset(change.covers).difference(later, change.landed_meanwhile, taken_off)
 
 
-def _if_replaced(child: Change) -> Conflict | None:
-    if not child.replaced_by or child.is_in_replacement:
-        return None
-    return Conflict(f"change {child.id} was not retried: {child.no_return}. Name it, if it is to land")
-
-
 def _is_revert(change: Change) -> bool:
     """The gate made it, or it is the retry of one, which alone shares a return's freedom from the cap."""
     was_never_held = change.member is not None and not (change.member.cap or change.retry_of)
@@ -239,6 +233,11 @@ class Retry:
                         f"change {child.id} depends on change {parent.id}, which is bound to fail for its own"
                         " parent: retry once it has ended"
                     )
+                if why := await self._past.why_replaced(parent):
+                    raise Conflict(
+                        f"change {child.id} depends on change {parent.id}, and {why}:"
+                        " name that one too, if it is to land"
+                    )
                 self._choose(parent, waiting)
             # An earlier copy of this request may have got no further, and left that parent's other children.
             for parent in await self._past.changes([id for id in child.needs if id not in seen]):
@@ -294,11 +293,16 @@ class Retry:
                     seen.add(child.id)
                 # One that has another failed parent would only fail again.
                 elif not await self._unmet_parents(last):
-                    if refusal := _if_replaced(last) or await objection(last):
+                    if refusal := await self._if_replaced(last) or await objection(last):
                         seen.add(child.id)
                         self._refusals.append(refusal)
                     else:
                         self._choose(last, waiting)
+
+    async def _if_replaced(self, child: Change) -> Conflict | None:
+        if why := await self._past.why_replaced(child):
+            return Conflict(f"change {child.id} was not retried: {why}. Name it, if it is to land")
+        return None
 
     def _choose(self, change: Change, waiting: list[Change]) -> None:
         if len(self._chosen) >= MOST_RETRIED:

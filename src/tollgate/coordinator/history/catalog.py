@@ -22,6 +22,7 @@ from tollgate.coordinator.faults import NO_LONGER_LEADS
 from tollgate.coordinator.status.describe import because_of
 from tollgate.coordinator.storage.archive import BuildRow, kept_paths
 from tollgate.core.appeals.model import RUN_REASONS
+from tollgate.core.appeals.work import name_approved_anew
 from tollgate.core.model import Change, fell_with_parent
 from tollgate.core.progress.trend import has_hung, worker_seconds
 from tollgate.runtime.folders import make_folder
@@ -41,8 +42,9 @@ INSERT INTO progress VALUES ('endings', 0, NULL), ('builds', 0, NULL);
 CREATE TABLE endings (
     id INTEGER PRIMARY KEY, final INTEGER, state TEXT, ended_at REAL, day INTEGER, waited_ms INTEGER,
     tip TEXT, build INTEGER, project TEXT, title TEXT, author TEXT, address TEXT, standing TEXT,
-    class TEXT
+    class TEXT, work TEXT
 );
+CREATE INDEX endings_by_work ON endings (work) WHERE work IS NOT NULL;
 CREATE INDEX endings_by_time ON endings (ended_at);
 CREATE INDEX endings_by_day ON endings (day, project, class, state, waited_ms, standing);
 CREATE INDEX endings_unmerged ON endings (id) WHERE state != 'merged';
@@ -188,6 +190,7 @@ class Catalog:
             *(change.commit[:DIGITS], change.build),
             *(max(projects, key=projects.__getitem__, default=None), *searched_text(change)),
             *(searched_address(change), standing_of(change), change.member and change.member.name),
+            name_approved_anew(change) or None,
         )
 
 

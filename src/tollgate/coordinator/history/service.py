@@ -97,6 +97,12 @@ class HistoryQueries:
         )
         return await self._read(lambda db: [id for (id,) in _about(db, commits, last)])
 
+    async def last_endings_named(self, names: Collection[str]) -> list[int]:
+        """For each name of work, the last change that was approved anew under it and has ended."""
+        last = "SELECT json_group_array((SELECT max(id) FROM endings WHERE work = value)) FROM json_each(?)"
+        (ids,) = await self._read(lambda db: db.execute(last, [json.dumps([*names])]).fetchone())
+        return [*filter(None, json.loads(ids))]
+
     async def attempts(self, commits: Collection[str]) -> dict[str, Attempts]:
         covering = (
             "SELECT json_array(digits, id, tip = digits, state) AS row FROM commits"

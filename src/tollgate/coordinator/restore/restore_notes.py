@@ -154,8 +154,8 @@ def ending_of(state: State, change: Change, appeal: Appeal | None, row: BuildRow
     """What is kept of an ended change outside the store, so that a restore can put it back on record."""
     aftermath = None if change.merged_as else aftermath_of(change, appeal)
     # Later approvals are compared with the files of a change that may return.
-    paths = change.paths if appeal else kept_paths(change)
-    ending = Ending(replace(change, paths=paths, builds=[], candidates=[]), aftermath=aftermath)
+    kept = change if appeal else replace(change, paths=kept_paths(change), own_paths=())
+    ending = Ending(replace(kept, builds=[], candidates=[]), aftermath=aftermath)
     if row is None:
         return ending
     if appeal and not appeal.parents:

@@ -150,7 +150,8 @@ class Returns:
 
     async def _queue(self, failed: Change) -> None:
         require_returnable(state := self._engine.state, failed)
-        since, followed = state.index, dict(state.appeals[failed.id].parents)
+        # Whatever it left for, it returns only behind the changes that have its parents' work now.
+        since, followed = state.index, {id: id for id in failed.needs} | state.appeals[failed.id].parents
         if failed.pull and not self._bridge:
             raise Conflict(NO_PULL_REQUEST)
         if await self._archive.by_keys([key := key_in_place_of(failed)]):

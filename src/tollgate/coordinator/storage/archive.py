@@ -99,7 +99,11 @@ def change_rows(change: Change) -> dict[str, bytes]:
     # Up to format 3 a change could have more keys than its row can list. Each still has its own row.
     keys = change.other_keys[:MOST_KEYS]
     rows[_row("change", change.id)] = pack(
-        ChangeRow(msgspec.structs.replace(change, paths=kept_paths(change), other_keys=keys, candidates=[]))
+        ChangeRow(
+            msgspec.structs.replace(
+                change, paths=kept_paths(change), own_paths=(), other_keys=keys, candidates=[]
+            )
+        )
     )
     return rows
 

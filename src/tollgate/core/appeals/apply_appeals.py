@@ -328,7 +328,7 @@ def approved(state: State, change: Change) -> None:
     # A return is no new request.
     if change.retry_of or not state.thresholds.passes_to_overturn:
         return
-    replaced = [*replaced_by(change, state.indexes.open_work.akin_to(change, state.changes), state.changes)]
+    replaced = [*replaced_by(change, state.indexes.open_work.akin_to(change), state.changes)]
     for earlier, why in replaced:
         earlier.no_return = why
         if change.work is not None:

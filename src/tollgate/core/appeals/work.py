@@ -8,9 +8,11 @@
                                           While the earlier is queued, it takes half the files, or its title
 
 So does an approval on top of an ended change, which brings that work along. One that only waits for the
-earlier change replaces nothing.
+earlier change replaces nothing, and a parent that is back is no new version of its child, unless a person has
+moved their branch back to it.
 """
 
+import math
 import re
 from collections.abc import Hashable, Iterator, Mapping
 from functools import cache
@@ -45,12 +47,17 @@ def _branch(approval: Approval) -> str:
     return _SPELLING.sub("", approval.ref or "", count=1)
 
 
-def _name(approval: Approval) -> str:
+def known_name(approval: Approval) -> str:
     return _plain_name(approval) if approval.work is None else approval.work
 
 
+def name_approved_anew(approval: Approval) -> str:
+    """Its name, if it shows where that work stood. A return or a retry only repeats an earlier approval."""
+    return "" if approval.retry_of or approval.is_retry else known_name(approval)
+
+
 def _is_named(approval: Approval) -> bool:
-    return bool(approval.pull or (_name(approval) and not _name(approval).startswith(_OWN)))
+    return bool(approval.pull or (known_name(approval) and not known_name(approval).startswith(_OWN)))
 
 
 def _author(approval: Approval) -> str:
@@ -60,24 +67,26 @@ def _author(approval: Approval) -> str:
 
 def _names(approval: Approval) -> Iterator[Hashable]:
     """No commit's id is a pull request's number, or has a space."""
-    return filter(None, (approval.commit, approval.pull, _name(approval)))
+    return filter(None, (approval.commit, approval.pull, known_name(approval)))
 
 
-def _filed_under(approval: Approval) -> Iterator[Hashable]:
+def _own_paths(approval: Approval) -> tuple[str, ...]:
+    """Two children of one parent both have that parent's paths."""
+    return approval.own_paths or approval.paths
+
+
+def _filed_under(approval: Approval, *, is_queued: bool) -> Iterator[Hashable]:
     yield from _names(approval)
-    if author := _author(approval):
-        is_named, is_sample = _is_named(approval), len(approval.paths) >= MOST_PATHS
-        paths = (_SOME_FILE, *((_MANY_FILES,) if is_sample else approval.paths))
-        yield from ((author, is_named, path) for path in paths)
-
-
-def _sought_under(approval: Change, changes: Mapping[int, Change]) -> Iterator[Hashable]:
-    yield from _names(approval)
-    yield from approval.covers
-    is_sample = len(approval.paths) >= MOST_PATHS
-    paths = (_SOME_FILE,) if is_sample else (_MANY_FILES, *_own_paths(approval, changes))
-    for is_named in (False,) if _is_named(approval) else (False, True):
-        yield from ((_author(approval), is_named, path) for path in paths)
+    if not _author(approval):
+        return
+    shelf, paths = (_author(approval), _is_named(approval)), _own_paths(approval)
+    if is_queued:
+        yield shelf, len(paths)
+        yield from ((shelf, mark, path) for mark in (len(paths), approval.title) for path in paths)
+    else:
+        yield from (
+            (shelf, path) for path in (_SOME_FILE, *((_MANY_FILES,) if len(paths) >= MOST_PATHS else paths))
+        )
 
 
 class OpenWork:
@@ -90,21 +99,41 @@ class OpenWork:
         return bool(self._changes)
 
     def add(self, change: Change) -> None:
-        for key in _filed_under(change):
+        for key in _filed_under(change, is_queued=change.is_queued):
             self._changes.setdefault(key, {})[change.id] = change
 
     def remove(self, change: Change) -> None:
-        for key in _filed_under(change):
+        for key in (*_filed_under(change, is_queued=True), *_filed_under(change, is_queued=False)):
             if (found := self._changes.get(key, {})).pop(change.id, None) and not found:
                 del self._changes[key]
 
-    def akin_to(self, newer: Change, changes: Mapping[int, Change]) -> list[Change]:
+    def akin_to(self, newer: Change) -> list[Change]:
         """Those that it might replace, latest first. One that can't return is never looked at again."""
-        keys = _sought_under(newer, changes)
+        keys = self._sought_under(newer)
         found = {id: each for key in keys for id, each in self._changes.get(key, {}).items()}
         for barred in [each for each in found.values() if each.no_return]:
             self.remove(found.pop(barred.id))
         return [found[id] for id in sorted(found, reverse=True) if id != newer.id]
+
+    def _sought_under(self, newer: Change) -> Iterator[Hashable]:
+        yield from _names(newer)
+        yield from newer.covers
+        paths = _own_paths(newer)
+        for is_named in (False,) if _is_named(newer) else (False, True):
+            shelf = _author(newer), is_named
+            yield from (
+                (shelf, path)
+                for path in ((_SOME_FILE,) if len(paths) >= MOST_PATHS else (_MANY_FILES, *paths))
+            )
+            yield from ((shelf, newer.title, path) for path in paths if newer.title)
+            for size in range(math.ceil(len(paths) / 2), 2 * len(paths) + 1):
+                if (shelf, size) in self._changes:
+                    # One with half of their files lacks few of these, so it has one of the rarest.
+                    keys = sorted(((shelf, size, path) for path in paths), key=self._count)
+                    yield from keys[: len(paths) - math.ceil((len(paths) + size) / 3) + 1]
+
+    def _count(self, key: Hashable) -> int:
+        return len(self._changes.get(key, ()))
 
 
 def replaced_by(
@@ -112,7 +141,7 @@ def replaced_by(
 ) -> Iterator[tuple[Change, str]]:
     """Each of `akin` that it replaces, with the reason for its author."""
     needs, covers = {*newer.needs}, {*newer.covers}
-    awaited = cache(lambda: reachable(needs, lambda id: changes[id].needs if id in changes else ()))
+    awaited = cache(lambda: _awaited_by(newer, changes))
     approved_again = f"its work has been approved again since, as change {newer.id}"
     for earlier in akin:
         is_queued, is_held = earlier.state == "queued", earlier.commit in covers and earlier.id not in needs
@@ -138,14 +167,21 @@ def replaced_by(
             continue
         elif is_held or is_same_pull:
             yield earlier, approved_again
-        elif newer.commit in earlier.covers and (newer.is_retry or not _is_named(newer)):
-            # Its parent is back, and that is no new version of it.
-            continue
-        elif newer.work and newer.work == _name(earlier):
-            if not is_other_pull:
+        elif newer.work and newer.work == known_name(earlier):
+            if not (is_other_pull or (newer.is_retry and _is_parent(newer, earlier, changes))):
                 yield earlier, approved_again
-        elif _may_amend(newer, earlier, changes):
+        elif _may_amend(newer, earlier) and not _is_parent(newer, earlier, changes):
             yield earlier, _guess(newer.id)
+
+
+def _awaited_by(change: Change, changes: Mapping[int, Change]) -> set[int]:
+    return reachable(change.needs, lambda id: changes[id].needs if id in changes else ())
+
+
+def _is_parent(newer: Change, earlier: Change, changes: Mapping[int, Change]) -> bool:
+    """Whether it brings back a change that the earlier waited for. Other commits beneath are its own."""
+    parents = filter(None, map(changes.get, _awaited_by(earlier, changes)))
+    return any(each.commit == newer.commit for each in parents)
 
 
 def is_replaced_by_guess(change: Change) -> bool:
@@ -161,20 +197,13 @@ def _as_of_format_7(approval: Approval) -> str:
     return (approval.ref or "").removeprefix("refs/").removeprefix("heads/")
 
 
-def _may_amend(newer: Change, earlier: Change, changes: Mapping[int, Change]) -> bool:
+def _may_amend(newer: Change, earlier: Change) -> bool:
     if (_is_named(newer) and _is_named(earlier)) or not _author(newer) or _author(newer) != _author(earlier):
         return False
-    ours, theirs = _own_paths(newer, changes), _own_paths(earlier, changes)
+    ours, theirs = {*_own_paths(newer)}, {*_own_paths(earlier)}
     shared = len(ours & theirs)
     if not earlier.is_queued:
-        return bool(shared) or max(len(newer.paths), len(earlier.paths)) >= MOST_PATHS
+        return bool(shared) or max(len(_own_paths(newer)), len(_own_paths(earlier))) >= MOST_PATHS
     # Its author has left it to land, so it takes more to show that it is no longer wanted.
     is_retitled = not newer.title or newer.title != earlier.title
     return bool(shared) and (2 * shared >= len(ours | theirs) or not is_retitled)
-
-
-def _own_paths(change: Change, changes: Mapping[int, Change]) -> set[str]:
-    """Two children of one parent both have that parent's paths."""
-    parent = changes.get(max(change.needs, default=0))
-    beneath = parent.paths if parent and parent.commit in change.covers else ()
-    return {*change.paths}.difference(beneath) or {*change.paths}
