@@ -73,7 +73,7 @@ _ANOTHER_LINE = re.compile(rb"\n\s*+[^\n]++\n")
 # assignment, as when it has one word, or begins as JSON, YAML or a file of settings does.
 _NO_COMMAND = re.compile(rb"(?:\S*+\r?|(?:[{\[\"#-]|\S+[:,] |\S+ =)[^\n]*+)(?=\n)")
 MOST_FURTHER_LINES = 30
-_FURTHER_LINES = re.compile(rb"(?:\n(?!\++ )[^\n]*+){0,%d}+" % MOST_FURTHER_LINES)
+_FURTHER_LINES = re.compile(rb"(?>(?:\n(?!\++ )[^\n]*+){0,%d})" % MOST_FURTHER_LINES)
 
 # So many searches cost less than listing the pieces of the output.
 FEW = 50
