@@ -60,7 +60,7 @@ The commit is pinned before it is recorded, and the next leader queues any pin t
 
 `tests/coordinator/test_random_returns.py` runs real leaders on a real store and git, with a forge in memory. People stack, replace, revert, retry and take back work, around pending verdicts, slow calls, checks, outages of the origin and failovers. Its seeds fix what people do, but not the leader's timing, so its checks hold for any order.
 
-On 0.7.0, 10 of its first 24 seeds fail. They show bugs 258, 259, 262, 264 and 267, and a return after a draft mark. On the new code it found a child that overtook its parent in a retry ([263](bugs/263-retry-lands-a-dismissed-layer.md)). One of 40 seeds then failed by the test's own fault: work that a later approval takes along shares that approval's fate.
+On 0.7.0, 10 of its first 24 seeds fail. They show bugs 258, 259, 262, 264 and 267, and a return after a draft mark. On the new code it found a child that overtook its parent in a retry ([263](bugs/263-retry-lands-a-dismissed-layer.md)). One of 40 seeds then failed by the test's own fault: work that a later approval takes along shares that approval's fate. It later failed now and then in the same way, since it did not count a failed child that is approved again as such an approval.
 
 ## Left open
 

@@ -162,6 +162,7 @@ class People:
             retried = await self.team.retry(last, alone=self.rng.random() < 0.5)
             self.story.append(f"  {work.name}: {[each.id for each in retried.changes]} {retried.skipped}")
         else:
+            work.carries |= await self.is_on_ended_work(work)
             self.may_strike(await self.approve(work), 0.3)
 
     async def withdraw(self):
