@@ -305,6 +305,7 @@ Ladders, sentries and witnesses have since [been deleted](../verdict-first.md#la
 
 ## Pull requests
 
+- [new-own-edit-is-an-unseen-change](new-own-edit-is-an-unseen-change.md): On GitHub, the gate's own edit kept a good pull request from returning (0.8.0)
 - [030-push-releases-stack](030-push-releases-stack.md): A push to a stack's bottom released its top
 - [031-built-on-two](031-built-on-two.md): A pull request on two others landed the unapproved one
 - [033-repeated-webhook](033-repeated-webhook.md): A repeated GitHub webhook let an unreviewed bottom land

@@ -121,8 +121,8 @@ class Pull(Struct, frozen=True, kw_only=True):
     comments: Mapping[int, float] = {}
     # The time of its timeline's last entry of any kind. Only where a deleted comment leaves just a date.
     last_entry_at: float = math.inf
-    # When the gate's comments on other pull requests named it. Only where that moves its date.
-    named_at: tuple[float, ...] = ()
+    # When the gate moved its date with no new comment: by editing one, or by naming it on another.
+    touched_at: tuple[float, ...] = ()
     # OWNER/NAME of the repository that has its branch, if that is another.
     fork: str = ""
     # All that the forge said of it, for that forge's own use.

@@ -83,7 +83,7 @@ def unseen_change(pull: Pull, date: float, since: float, noticed_at: float, acco
     """If its date fell in an outage window, only the requests from the returned time on stand."""
     own = [each for each in pull.events if (each.kind, each.by) == ("comment", account)]
     # The gate wrote that before it lost sight, so it has had the webhooks for all that came earlier.
-    if any(date <= at <= noticed_at for at in (*(each.at for each in own), *pull.named_at)):
+    if any(date <= at <= noticed_at for at in (*(each.at for each in own), *pull.touched_at)):
         # A restore may have lost what it learnt then, but the question that it asked is still there.
         return max(
             (each.at for each in own if each.at >= since and each.text.startswith(PLEASE_ASK)), default=0

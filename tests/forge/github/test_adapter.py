@@ -8,6 +8,7 @@ import msgspec
 import pytest
 
 from tests.forge.github import model
+from tests.forge.team import seconds_pass
 from tollgate.base.config import GitHub, Security
 from tollgate.base.config_file import parse_config
 from tollgate.forge.batches import SharedReads
@@ -17,6 +18,7 @@ from tollgate.forge.github.forge import GitHubForge
 from tollgate.forge.github.limits import BUSY_BURST_SECONDS, Limits
 from tollgate.forge.github.settings import connection_label
 from tollgate.forge.interface import ForgeError
+from tollgate.forge.outage_windows import unseen_change
 from tollgate.local.ports import reserve_url
 from tollgate.runtime.net import client_session
 from tollgate.runtime.tokens import Tokens
@@ -39,6 +41,21 @@ async def forge(team, tmp_path):
         forge = GitHubForge(config, config.github, Tokens(str(tmp_path)), api)
         await forge.check()
         yield forge
+
+
+@pytest.mark.parametrize("is_own", [True, False])
+async def test_only_the_gates_own_edit_of_its_comment_explains_a_pull_requests_date(team, forge, is_own):
+    number = team.open("a").number
+    await forge.comment(number, "It is not yet confirmed.")
+    comment, account = (await forge.pull(number)).events[-1], forge.standing.account
+    seconds_pass()
+    if is_own:
+        await forge.edit_comment(comment, "It is confirmed.")
+    else:
+        team.repo.edit_comment(comment.id, "ann", "It is confirmed.")
+    date = (await forge.updated(0)).dates[number]
+    changed_at = unseen_change(await forge.pull(number), date, comment.at, date + 60, account)
+    assert date > comment.at and changed_at == (0 if is_own else date)
 
 
 async def test_a_list_that_is_cut_short_is_read_in_smaller_pages_or_not_at_all(team, forge):

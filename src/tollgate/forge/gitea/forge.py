@@ -175,7 +175,7 @@ class GiteaForge:
             events=events,
             comments=comments,
             last_entry_at=last_at,
-            named_at=tuple(each.created_at.timestamp() for each in own if each.type == "comment_ref"),
+            touched_at=tuple(each.created_at.timestamp() for each in own if each.type == "comment_ref"),
             reading=_Reading(pull, reviews),
         )
 

@@ -182,6 +182,11 @@ class GitHubForge:
             merged_as=pull.merge_commit.oid if pull.merge_commit else "",
             fork="" if self._api.is_own(source) else source,
             events=tuple(events),
+            touched_at=tuple(
+                each.last_edited_at.timestamp()
+                for each in pull.events.shown
+                if each.last_edited_at and each.editor and each.editor.name == self.standing.account
+            ),
             reading=pull,
         )
 
