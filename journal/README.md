@@ -262,6 +262,7 @@ A "target" or an "aim" is a figure that the project set out to reach, and "the f
 
 ## Testing
 
+- [whole-runs-0.8.0](whole-runs-0.8.0.md): Why whole runs failed during the first fixes of 0.8.0. *Current.*
 - [checking-the-promises](checking-the-promises.md): Three kinds of test for the promises. *Current.*
 - [chaotic-tests](chaotic-tests.md): Which policy tests passed only by their seed's luck. *Current.*
 - [races-in-ci](races-in-ci.md): Nine failures on a commit that had passed. *Current.*

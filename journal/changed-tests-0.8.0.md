@@ -68,8 +68,19 @@ Of 68 mutations that are new or quote new lines, I ran 33. Thirty were noticed, 
 | --- | --- | --- |
 | "a restore keeps a withdrawal" | See above. | Noticed. |
 | "no teardown is excused" | It removed only one of two guards of the same case. | It removes the whole check, and is noticed. |
-| "a withdrawal passes on" | It had moved to `in_its_place`, which serves only held orders and a return that comes during a withdrawal. | Still unnoticed. |
+| "a withdrawal passes on" | It had moved to `in_its_place`, which serves only held orders and a return that comes during a withdrawal. | It has moved again, to a line whose loss a test notices. |
 
 No test that I ran notices a broken `in_its_place`. The runner also copies no manual, so the tests of recipes fail in its copy, and it can then name no witness in `test_quarantine.py` that comes after them.
 
 I did not read the tests that are wholly new, except for their expected failures and the two that are named above, nor did I run `large_tools.py`.
+
+## After that reading
+
+A third model, which wrote none of these, read the later edits.
+
+| Test | Edit | Verdict |
+| --- | --- | --- |
+| The live trials | Four have their own configuration back, once [a control ran only once](bugs/new-second-run-stands-in-for-a-control.md). The selective one keeps `sees_every_file`. | **Not accepted for that one.** Undeclared, on overloaded cores, its proofs ended in time in one run of four. It is a known issue. |
+| `test_random_returns.py` | A child that is approved again on a failed parent counts as carrying it, as it does at its first approval. | Accepted. The parent then shares the child's fate, and the check that nothing banned lands is the same. |
+| `test_temporary.py` | It looks for files and for two folders of its own, and no longer for every entry. | Accepted. Other tests' listening sockets show there by design. |
+| `test_withheld.py` | A clone is named by another variable than `PWD`. | Accepted. `PWD` no longer leads to a clone, and a new test says so. |
