@@ -29,9 +29,15 @@ It was of the code before any fix, and I stopped it at a tenth, after 18 minutes
 | `test_no_group_is_repeated_possessively` | The source | A new pattern in the masking had that form. |
 | `test_each_expected_failure_is_strict_and_names_its_error` | New tests | Three expected failures named no error. |
 
+## The fourth run, on a quiet machine
+
+| Test | At fault | Cause |
+| --- | --- | --- |
+| `test_and_the_change_in_its_place_up_to_its_push`, which had also timed out once before, and `test_one_shared_file_is_not_enough_to_replace_a_queued_change` | Their rig | It fails the controls that a verdict has kept, but marked them only when its pool next looked, every 20 ms. A test that ended the outage sooner let one pass, which rightly confirmed the verdict, so nothing returned. The rig now marks them as it ends the outage. With the pool slowed to 250 ms, four of six such tests failed before that, and none after. |
+| Ten plays of `tests/limits/test_growth.py` | Their stand-in, and the gate | A late fix has admission give each stacked approval its own paths. The stand-in gave none, so siblings on a stack looked like amendments of each other. It now gives them, and no limit changed. Real amendments on a deep stack do cost too much, since each walks the whole stack. That case is now an expected failure. |
+
 ## Seen once outside those runs, and not traced
 
 - `test_nor_does_a_retry[gitea]` failed while its source was being edited. The output is lost.
-- `test_and_the_change_in_its_place_up_to_its_push` timed out on overloaded cores.
 
-Both passed in the third run. The two random tests, of returns and of restores, are seeded but follow real timing, so they are the likeliest to fail by chance next.
+It passed in the later runs. The two random tests, of returns and of restores, are seeded but follow real timing, so they are the likeliest to fail by chance next.

@@ -311,10 +311,16 @@ class Team:
         assert (failed.reason, failed.confirmation) == ("tests", "pending")
         return failed
 
+    def release_builds(self):
+        # The pool may not have looked at a control since the verdict kept it.
+        for build in self.state.live():
+            self.holds(self.state, build)
+        self.site.farm.held = self.holds_appeals = False
+
     async def until_it_returns(self, failed):
         """The outage is over. The change in its place stays queued."""
         self.slow.add(self.state.next_change)
-        self.site.farm.held = self.holds_appeals = False
+        self.release_builds()
         await until(lambda: self.state.changes[failed.id].retried_as)
         self.site.farm.held = self.holds_appeals = True
 
@@ -325,7 +331,7 @@ class Team:
 
     async def settle(self):
         """Lets everything run until nothing is queued or might return. Returns the names on main."""
-        self.site.farm.held = self.holds_appeals = False
+        self.release_builds()
         self.slow.clear()
         await until(lambda: not (self.state.queue or self.state.appeals or self.state.unsaved))
         await self.site.check()

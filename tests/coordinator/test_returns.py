@@ -93,7 +93,7 @@ async def test_a_child_follows_its_parents_work(team, how, child_fails):
         team.slow.clear()
         await team.decide(child)
     elif child_fails == "last":
-        team.site.farm.held = team.holds_appeals = False
+        team.release_builds()
         await until(lambda: parent.id not in team.state.appeals)
     assert await team.settle() >= {"parent", "child"}
 
@@ -211,7 +211,7 @@ async def test_no_return_waits_for_the_push_of_another(team):
     await team.fail_early(parent)
     await team.decide(*children)
     trap = team.site.current.trap("after push pin", alone=True)
-    team.site.farm.held = team.holds_appeals = False
+    team.release_builds()
     await until(lambda: trap.sprung)
     trap.go_on.set()
     trap = team.site.current.trap("before push pin", alone=True)

@@ -62,6 +62,9 @@ class BareGate:
         commit = f"{id:040x}"
         paths = (*(on.paths if on else ()), f"project{id}/file")[:MOST_PATHS]
         fields = {"paths": paths, "author": f"author {id % AUTHORS}", "work": "", **fields}
+        if on:
+            # Admission gives these to every change that is on top of another.
+            fields.setdefault("own_paths", (f"project{id}/file",))
         covers = (commit, *(on.covers if on else ()))
         approval = Approval(id=id, commit=commit, key=commit, covers=covers, **fields)
         {"good": set(), "broken": self._broken, "conflict": self._conflicting}[fate].add(id)

@@ -79,10 +79,22 @@ def test_the_steps_grow_no_faster_than_the_job(play, shape, monkeypatch, request
     if play is plays.all_arrive_from_outside and shape is plays.deep:
         why = "each arrival has a record of its own, which rewrites the list of every layer above"
         request.applymarker(pytest.mark.xfail(reason=why, strict=True, raises=AssertionError))
-    small, large = (count(play, shape, size, monkeypatch) for size in SIZES[shape])
-    too_fast = {
+    assert not too_fast(play, shape, SIZES[shape], monkeypatch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each replacement walks the stack beneath it")
+def test_nor_do_they_when_the_changes_on_a_stack_replace_each_other(monkeypatch):
+    def amended_top(gate, size):
+        stack = plays.deep(gate, size)
+        return [*stack, *(gate.approve(stack[-1], author="one", own_paths=("top",)) for _ in range(size))]
+
+    assert not too_fast(plays.all_land, amended_top, (25, 100), monkeypatch)
+
+
+def too_fast(play, shape, sizes, monkeypatch):
+    small, large = (count(play, shape, size, monkeypatch) for size in sizes)
+    return {
         kind: (round(small.get(kind, 0), 1), round(steps, 1))
         for kind, steps in large.items()
         if steps > max(NEGLIGIBLE, SLACK * small.get(kind, 0))
     }
-    assert not too_fast
